@@ -1,0 +1,196 @@
+// Package catalog defines immutable catalog generations and the edits between them. It does no I/O.
+//
+// Nothing reachable from a Generation is ever modified: Apply copies what it changes and shares the rest.
+package catalog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Generation is one numbered version of the catalog.
+type Generation struct {
+	Number   uint64
+	Settings Settings
+	// Floor is the retention floor of every group, in Unix nanoseconds. It only rises.
+	Floor int64
+	// Nodes is sorted by ID.
+	Nodes  []*Node
+	Groups []*Group
+	// Copysets is indexed by CopysetID.
+	Copysets []*Copyset
+	// Builds lists the unfinished builds, sorted by ID.
+	Builds []*Build
+	// Retired lists the files that serve nothing and await reclaim, oldest first.
+	Retired   []*Retirement
+	LastShard row.ShardID
+	LastBuild BuildID
+}
+
+// Settings are the parameters that every node of a cluster shares.
+type Settings struct {
+	ClusterID string
+	// CursorKey authenticates cursors.
+	CursorKey        []byte
+	GroupCount       int
+	ReplicaCount     int
+	SealInterval     time.Duration
+	Retention        time.Duration
+	JournalRetention time.Duration
+	PinTimeout       time.Duration
+}
+
+// Incarnation numbers the process starts of one node, from 1.
+type Incarnation uint64
+
+// NodeState is the availability of a node, as decided by the catalog leader or an operator.
+type NodeState string
+
+// States of a node.
+const (
+	NodeUp NodeState = "up"
+	// NodeSuspected has missed its heartbeats.
+	NodeSuspected NodeState = "suspected"
+	// NodeStopping is handing over its shards before it exits.
+	NodeStopping NodeState = "stopping"
+	// NodeRemoved was declared lost by an operator. Its disk counts as empty.
+	NodeRemoved NodeState = "removed"
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID            row.NodeID
+	Incarnation   Incarnation
+	PeerAddress   string
+	HTTPAddress   string
+	FailureDomain string
+	State         NodeState
+	// Draining nodes receive no new shards or parts, and their copies move to other nodes.
+	Draining bool
+}
+
+// Group holds the sources of one group. Each window below NextWindow is served by exactly one journal or Segment.
+type Group struct {
+	NextWindow WindowNumber
+	// Journals is sorted by window. Writers append to the last one.
+	Journals []*Journal
+	// Segments is sorted by window.
+	Segments []*Segment
+	Gaps     []Gap
+}
+
+// WindowNumber counts a group's seal intervals, from 0.
+type WindowNumber uint64
+
+// Journal holds one window's rows in the order of their arrival.
+type Journal struct {
+	Window WindowNumber
+	// OpenTime and CloseTime bound the window on the leader's clock. CloseTime is 0 until the next window opens.
+	OpenTime, CloseTime int64
+	// Shards has the primary shards first. If there is more than one shard, the last is the hedge shard.
+	Shards []*Shard
+}
+
+// Replica names a node and the incarnation in which it is trusted for a shard.
+type Replica struct {
+	Node        row.NodeID
+	Incarnation Incarnation
+}
+
+// Shard is one single-writer log.
+type Shard struct {
+	ID    row.ShardID
+	Group row.GroupID
+	// Replicas has the sequencer first. A majority of them is a quorum.
+	Replicas []Replica
+	// Seal is nil until the shard is sealed.
+	Seal *Prefix
+}
+
+// Prefix describes the first Length batches of a shard.
+type Prefix struct {
+	Length uint32
+	// DecodedSize is the sum of the batches' sizes before compression.
+	DecodedSize uint64
+	Summary     row.Summary
+}
+
+// Segment serves the windows FirstWindow to LastWindow, inclusive.
+type Segment struct {
+	FirstWindow, LastWindow WindowNumber
+	// OpenTime and CloseTime bound the windows on the leader's clock.
+	OpenTime, CloseTime int64
+	// Level counts the compactions that produced the Segment.
+	Level int
+	Parts []*Part
+}
+
+// BuildID identifies one attempt to build parts. It is allocated before any file is written.
+type BuildID uint64
+
+// PartID identifies a part file by its build and its index among that build's outputs.
+type PartID struct {
+	Build BuildID
+	Index uint32
+}
+
+func (id PartID) String() string { return fmt.Sprintf("%d-%d", id.Build, id.Index) }
+
+// Part is one immutable file of a Segment.
+type Part struct {
+	ID      PartID
+	Copyset CopysetID
+	Info    PartInfo
+}
+
+// PartInfo is what the builder computed, and a second node verified, about the content of a part.
+type PartInfo struct {
+	Summary row.Summary
+	// MinShard and MaxShard bound the positions of the rows.
+	MinShard, MaxShard row.ShardID
+	FileSize           int64
+	// DecodedSize is the size of the rows' own values before compression.
+	DecodedSize uint64
+	// ContentHash covers the rows. MetadataHash covers the bounds and filters, and binds them to ContentHash.
+	ContentHash, MetadataHash uint64
+}
+
+// CopysetID is an index into Generation.Copysets.
+type CopysetID uint32
+
+// Copyset names the nodes that store a set of parts, so that repair edits one entry and no part.
+type Copyset struct {
+	Nodes []row.NodeID
+	// Leaving lists former members, which keep their copies until every one of Nodes has restored its own.
+	Leaving []row.NodeID
+	// ChangedAt is the generation that last changed Nodes.
+	ChangedAt uint64
+}
+
+// Build assigns to one node the publication of a sealed journal, or the compaction of adjacent Segments.
+type Build struct {
+	ID                      BuildID
+	Group                   row.GroupID
+	FirstWindow, LastWindow WindowNumber
+	// Inputs lists the parts that a compaction rewrites. It is empty for a publication.
+	Inputs  []PartID
+	Builder Replica
+	Copyset CopysetID
+}
+
+// Retirement holds the files that one edit took out of service.
+type Retirement struct {
+	// Generation is the first generation in which the files serve nothing.
+	Generation uint64
+	Group      row.GroupID
+	Journal    *Journal
+	Parts      []*Part
+}
+
+// Gap records that committed rows with times in [MinTime, MaxTime] may be lost.
+type Gap struct {
+	MinTime, MaxTime int64
+	Source, Cause    string
+}

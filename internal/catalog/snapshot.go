@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Snapshot is the fixed set of batches that a query covers. It names positions and no files, so every generation
+// at or after the one in which it was taken can serve it.
+type Snapshot struct {
+	LastShard row.ShardID
+	// Frontiers holds, sorted by shard, the first invisible position of each shard that was not yet sealed.
+	Frontiers []row.Position
+}
+
+// GetFrontier returns the shard's frontier, if it has one.
+func (s *Snapshot) GetFrontier(shard row.ShardID) (offset uint32, ok bool) {
+	index, ok := slices.BinarySearchFunc(s.Frontiers, shard, func(frontier row.Position, shard row.ShardID) int {
+		return cmp.Compare(frontier.Shard, shard)
+	})
+	if !ok {
+		return 0, false
+	}
+	return s.Frontiers[index].Offset, true
+}
+
+// Contains reports whether the batch at position, which must be inside its shard's seal or frontier, is visible.
+func (s *Snapshot) Contains(position row.Position) bool {
+	frontier, ok := s.GetFrontier(position.Shard)
+	return position.Shard <= s.LastShard && (!ok || position.Offset < frontier)
+}
+
+// ContainsShards reports whether every sealed batch of the shards minShard to maxShard, inclusive, is visible.
+func (s *Snapshot) ContainsShards(minShard, maxShard row.ShardID) bool {
+	return maxShard <= s.LastShard && !slices.ContainsFunc(s.Frontiers, func(frontier row.Position) bool {
+		return minShard <= frontier.Shard && frontier.Shard <= maxShard
+	})
+}

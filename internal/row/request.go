@@ -1,0 +1,141 @@
+package row
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tovana/tollway/internal/failure"
+)
+
+// Limits on input.
+const (
+	// MaxRowSize bounds the stored size of one row, including its shared record.
+	MaxRowSize = 1 << 20
+	// MaxRequestRows bounds the number of rows in one request.
+	MaxRequestRows = 1 << 24
+	// MaxRequestSize bounds the stored size of one request before compression.
+	MaxRequestSize = 192 << 20
+	// MaxFutureTime is how far a row's time may be ahead of the arrival time.
+	MaxFutureTime = 24 * time.Hour
+
+	maxBatchSize          = MaxRequestSize + 2*MaxRowSize
+	maxReportedRejections = 100
+)
+
+// RequestOptions holds the identity of a request and the bounds on its rows.
+type RequestOptions struct {
+	Node       NodeID
+	Sequence   Sequence
+	GroupCount int
+	// DefaultTime is the time of rows that have none.
+	DefaultTime int64
+	// MinTime and MaxTime are the inclusive bounds on row times: the retention floor and the future limit.
+	MinTime, MaxTime int64
+}
+
+// Rejection names a well-formed row that was not stored. Index is its position in the request.
+type Rejection struct {
+	Index uint32
+	Cause string
+}
+
+// Request splits the rows of one append request into one batch per group.
+type Request struct {
+	RequestOptions
+	AcceptedCount, RejectedCount int
+	// Rejections lists the first rejected rows.
+	Rejections []Rejection
+
+	encoders         []batchEncoder
+	groups           []GroupID // the groups that have rows
+	sharedDefinition []byte
+	sharedHash       uint64
+	sharedSize       int
+	size             int
+}
+
+// Reset prepares the request for new rows and keeps its buffers.
+func (r *Request) Reset(options RequestOptions) {
+	for _, group := range r.groups {
+		r.encoders[group].reset()
+	}
+	if len(r.encoders) != options.GroupCount {
+		r.encoders = make([]batchEncoder, options.GroupCount)
+	}
+	*r = Request{RequestOptions: options, encoders: r.encoders, groups: r.groups[:0], sharedDefinition: r.sharedDefinition}
+	r.SetShared(Record{})
+}
+
+// Size returns the stored size of the accepted rows before compression.
+func (r *Request) Size() int { return r.size }
+
+// HashService returns the group of rows that have the service name and no explicit group.
+func HashService(serviceName []byte, groupCount int) GroupID {
+	return GroupID(xxh3.Hash(serviceName) % uint64(groupCount))
+}
+
+// SetShared copies the shared record of the rows that follow.
+func (r *Request) SetShared(shared Record) {
+	if r.sharedSize = shared.Size(); r.sharedSize > MaxRowSize {
+		return // AddRow rejects every row that follows.
+	}
+	r.sharedDefinition = AppendBytes(AppendBytes(r.sharedDefinition[:0], shared.Shape), shared.Values)
+	r.sharedHash = HashRecord(HashShape(shared.Shape), shared.Values)
+}
+
+// AddRow copies the next row into its group's batch, or records why it is rejected. An error means that the whole
+// request is over a limit.
+func (r *Request) AddRow(group int64, rowTime int64, own Record) error {
+	index := r.AcceptedCount + r.RejectedCount
+	switch size := r.sharedSize + own.Size(); {
+	case index >= MaxRequestRows:
+		return failure.Errorf(failure.TooLarge, "request exceeds the limit of %d rows", MaxRequestRows)
+	case r.size > MaxRequestSize:
+		return failure.Errorf(failure.TooLarge, "decoded rows exceed the limit of %d bytes per request", MaxRequestSize)
+	case group < 0 || group >= int64(r.GroupCount):
+		r.RejectRow("group %d is outside the range 0 to %d", group, r.GroupCount-1)
+	case rowTime < r.MinTime:
+		r.RejectRow("time %s is before the retention floor %s", formattedTime(rowTime), formattedTime(r.MinTime))
+	case rowTime > r.MaxTime:
+		r.RejectRow("time %s is more than %s in the future", formattedTime(rowTime), MaxFutureTime)
+	case size > MaxRowSize:
+		r.RejectRow("row size of %d bytes exceeds the limit of %d bytes", size, MaxRowSize)
+	default:
+		encoder := &r.encoders[group]
+		previousSize := len(encoder.body)
+		if previousSize == 0 {
+			r.groups = append(r.groups, GroupID(group))
+		}
+		encoder.addRow(rowTime, uint32(index), r.sharedHash, r.sharedDefinition, own)
+		r.size += len(encoder.body) - previousSize
+		r.AcceptedCount++
+	}
+	return nil
+}
+
+// RejectRow records that the next row is not stored, with the formatted cause.
+func (r *Request) RejectRow(format string, args ...any) {
+	if len(r.Rejections) < maxReportedRejections {
+		r.Rejections = append(r.Rejections, Rejection{uint32(r.AcceptedCount + r.RejectedCount), fmt.Sprintf(format, args...)})
+	}
+	r.RejectedCount++
+}
+
+// EncodeBatches yields the encoded batch of each group that has rows. The caller owns the buffers.
+func (r *Request) EncodeBatches() iter.Seq2[GroupID, []byte] {
+	return func(yield func(GroupID, []byte) bool) {
+		for _, group := range r.groups {
+			if !yield(group, r.encoders[group].encode(group, r.Node, r.Sequence)) {
+				return
+			}
+		}
+	}
+}
+
+// formattedTime formats Unix nanoseconds only if a rejection is reported.
+type formattedTime int64
+
+func (t formattedTime) String() string { return time.Unix(0, int64(t)).UTC().Format(time.RFC3339Nano) }
