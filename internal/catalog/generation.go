@@ -33,9 +33,14 @@ type Generation struct {
 type Settings struct {
 	ClusterID string
 	// CursorKey authenticates cursors.
-	CursorKey        []byte
-	GroupCount       int
-	ReplicaCount     int
+	CursorKey    []byte
+	GroupCount   int
+	ReplicaCount int
+	Durations
+}
+
+// Durations are the settings that can change during the life of a cluster.
+type Durations struct {
 	SealInterval     time.Duration
 	Retention        time.Duration
 	JournalRetention time.Duration
@@ -61,8 +66,10 @@ const (
 
 // Node is one member of the cluster.
 type Node struct {
-	ID            row.NodeID
-	Incarnation   Incarnation
+	ID          row.NodeID
+	Incarnation Incarnation
+	// BootID is chosen at random by the process that holds Incarnation. It makes a repeated Join harmless.
+	BootID        uint64
 	PeerAddress   string
 	HTTPAddress   string
 	FailureDomain string
@@ -83,6 +90,12 @@ type Group struct {
 
 // WindowNumber counts a group's seal intervals, from 0.
 type WindowNumber uint64
+
+// Windows names the windows FirstWindow to LastWindow, inclusive, of one group.
+type Windows struct {
+	Group                   row.GroupID
+	FirstWindow, LastWindow WindowNumber
+}
 
 // Journal holds one window's rows in the order of their arrival.
 type Journal struct {
@@ -125,6 +138,8 @@ type Segment struct {
 	// Level counts the compactions that produced the Segment.
 	Level int
 	Parts []*Part
+	// Summary is the sum over Parts.
+	Summary row.Summary
 }
 
 // BuildID identifies one attempt to build parts. It is allocated before any file is written.
@@ -171,13 +186,14 @@ type Copyset struct {
 
 // Build assigns to one node the publication of a sealed journal, or the compaction of adjacent Segments.
 type Build struct {
-	ID                      BuildID
-	Group                   row.GroupID
-	FirstWindow, LastWindow WindowNumber
+	ID BuildID
+	Windows
 	// Inputs lists the parts that a compaction rewrites. It is empty for a publication.
 	Inputs  []PartID
 	Builder Replica
 	Copyset CopysetID
+	// RequiredCopies is the number of copyset members that must store each part before it is published.
+	RequiredCopies int
 }
 
 // Retirement holds the files that one edit took out of service.

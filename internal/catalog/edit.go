@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// FormatVersion is the version of the stored encoding of edits and generations.
+const FormatVersion = 1
+
+// Edit is one change to the catalog. Exactly one field is set.
+type Edit struct {
+	Initialize     *Initialize     `cbor:",omitempty"`
+	Configure      *Configure      `cbor:",omitempty"`
+	Join           *Join           `cbor:",omitempty"`
+	SetNodeState   *SetNodeState   `cbor:",omitempty"`
+	SetDraining    *SetDraining    `cbor:",omitempty"`
+	ChangeCopyset  *ChangeCopyset  `cbor:",omitempty"`
+	ReleaseCopyset *ReleaseCopyset `cbor:",omitempty"`
+	OpenWindow     *OpenWindow     `cbor:",omitempty"`
+	SealShard      *SealShard      `cbor:",omitempty"`
+	StartBuild     *StartBuild     `cbor:",omitempty"`
+	AbortBuild     *AbortBuild     `cbor:",omitempty"`
+	FinishBuild    *FinishBuild    `cbor:",omitempty"`
+	MergeWindows   *MergeWindows   `cbor:",omitempty"`
+	RaiseFloor     *RaiseFloor     `cbor:",omitempty"`
+	Reclaim        *Reclaim        `cbor:",omitempty"`
+	DeclareLost    *DeclareLost    `cbor:",omitempty"`
+}
+
+// Apply returns the generation that follows previous, or a Conflict error if the edit's precondition does not hold.
+// It is a pure function: it changes neither argument, and reads no clock.
+func Apply(previous *Generation, edit Edit) (*Generation, error) {
+	if (previous.Number == 0) != (edit.Initialize != nil) {
+		return nil, newConflict("Initialize must be the first edit and no other; the generation is %d", previous.Number)
+	}
+	next := *previous
+	next.Number++
+	if err := edit.applyTo(&next); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+// applyTo changes g, a shallow copy of the previous generation, and copies every shared value that it changes.
+func (e Edit) applyTo(g *Generation) error {
+	switch {
+	case e.Initialize != nil:
+		return e.Initialize.applyTo(g)
+	case e.Configure != nil:
+		return e.Configure.applyTo(g)
+	case e.Join != nil:
+		return e.Join.applyTo(g)
+	case e.SetNodeState != nil:
+		return e.SetNodeState.applyTo(g)
+	case e.SetDraining != nil:
+		return e.SetDraining.applyTo(g)
+	case e.ChangeCopyset != nil:
+		return e.ChangeCopyset.applyTo(g)
+	case e.ReleaseCopyset != nil:
+		return e.ReleaseCopyset.applyTo(g)
+	case e.OpenWindow != nil:
+		return e.OpenWindow.applyTo(g)
+	case e.SealShard != nil:
+		return e.SealShard.applyTo(g)
+	case e.StartBuild != nil:
+		return e.StartBuild.applyTo(g)
+	case e.AbortBuild != nil:
+		return e.AbortBuild.applyTo(g)
+	case e.FinishBuild != nil:
+		return e.FinishBuild.applyTo(g)
+	case e.MergeWindows != nil:
+		return e.MergeWindows.applyTo(g)
+	case e.RaiseFloor != nil:
+		return e.RaiseFloor.applyTo(g)
+	case e.Reclaim != nil:
+		return e.Reclaim.applyTo(g)
+	case e.DeclareLost != nil:
+		return e.DeclareLost.applyTo(g)
+	}
+	return newConflict("edit has no known field")
+}
+
+// Initialize creates the cluster.
+type Initialize struct {
+	Settings Settings
+	Floor    int64
+}
+
+func (e *Initialize) applyTo(g *Generation) error {
+	if e.Settings.GroupCount < 1 || e.Settings.ReplicaCount < 1 {
+		return newConflict("group count %d and replica count %d must be positive", e.Settings.GroupCount, e.Settings.ReplicaCount)
+	}
+	g.Settings, g.Floor = e.Settings, e.Floor
+	g.Groups = slices.Repeat([]*Group{{}}, e.Settings.GroupCount)
+	return nil
+}
+
+// Configure changes the cluster's durations. A shorter retention raises the floor by the difference.
+type Configure struct{ Durations Durations }
+
+func (e *Configure) applyTo(g *Generation) error {
+	g.Floor += int64(max(0, g.Settings.Retention-e.Durations.Retention))
+	g.Settings.Durations = e.Durations
+	return nil
+}
+
+func newConflict(format string, args ...any) error {
+	return failure.Errorf(failure.Conflict, format, args...)
+}
+
+// copyItem replaces (*items)[index] with a copy in a new slice, and returns the copy for modification.
+func copyItem[T any](items *[]*T, index int) *T {
+	item := *(*items)[index]
+	*items = slices.Clone(*items)
+	(*items)[index] = &item
+	return &item
+}
+
+// appendCopy appends without writing to the backing array of items, which older generations share.
+func appendCopy[T any](items []T, item T) []T { return append(slices.Clip(items), item) }
+
+// deleteCopy is slices.DeleteFunc on a copy of items.
+func deleteCopy[T any](items []T, isDeleted func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), isDeleted)
+}
+
+func (g *Generation) copyGroup(id row.GroupID) (*Group, error) {
+	if int(id) >= len(g.Groups) {
+		return nil, newConflict("group %d does not exist", id)
+	}
+	return copyItem(&g.Groups, int(id)), nil
+}

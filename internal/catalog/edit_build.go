@@ -1,0 +1,163 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// StartBuild allocates a build, and a copyset if none has these nodes.
+type StartBuild struct {
+	Windows
+	Inputs         []PartID
+	Builder        Replica
+	Nodes          []row.NodeID
+	RequiredCopies int
+}
+
+func (e *StartBuild) applyTo(g *Generation) error {
+	if err := g.checkPlacement(e.Nodes); err != nil {
+		return err
+	}
+	if g.IsBuilding(e.Windows) || e.RequiredCopies < g.Settings.GetQuorum() {
+		return newConflict("windows %+v are being built, or %d copies are too few", e.Windows, e.RequiredCopies)
+	}
+	if _, err := g.GetBuildInput(e.Windows, e.Inputs); err != nil {
+		return err
+	}
+	nodes := slices.Sorted(slices.Values(e.Nodes))
+	copyset := slices.IndexFunc(g.Copysets, func(copyset *Copyset) bool {
+		return slices.Equal(slices.Sorted(slices.Values(copyset.Nodes)), nodes)
+	})
+	if copyset < 0 {
+		copyset = len(g.Copysets)
+		g.Copysets = appendCopy(g.Copysets, &Copyset{Nodes: nodes, ChangedAt: g.Number})
+	}
+	g.LastBuild++
+	g.Builds = appendCopy(g.Builds, &Build{g.LastBuild, e.Windows, e.Inputs, e.Builder, CopysetID(copyset), e.RequiredCopies})
+	return nil
+}
+
+// AbortBuild ends a build without a result. Every file that it wrote, or still writes, is dead.
+type AbortBuild struct{ ID BuildID }
+
+func (e *AbortBuild) applyTo(g *Generation) error {
+	_, err := g.removeBuild(e.ID)
+	return err
+}
+
+// FinishBuild makes a build's verified parts serve its windows and retires its input, in one step.
+type FinishBuild struct {
+	ID BuildID
+	// Parts is indexed by PartID.Index.
+	Parts []PartInfo
+}
+
+func (e *FinishBuild) applyTo(g *Generation) error {
+	build, err := g.removeBuild(e.ID)
+	if err != nil {
+		return err
+	}
+	parts := make([]*Part, len(e.Parts))
+	for index, info := range e.Parts {
+		parts[index] = &Part{PartID{build.ID, uint32(index)}, build.Copyset, info}
+	}
+	return g.replaceSources(build.Windows, build.Inputs, parts)
+}
+
+// MergeWindows makes one Segment of an empty journal or of adjacent Segments. It needs no build, because it
+// rewrites no row.
+type MergeWindows struct{ Windows }
+
+func (e *MergeWindows) applyTo(g *Generation) error {
+	if g.IsBuilding(e.Windows) {
+		return newConflict("windows %+v are being built", e.Windows)
+	}
+	return g.replaceSources(e.Windows, nil, nil)
+}
+
+// BuildInput is what a build reads: a sealed journal, or parts of adjacent Segments.
+type BuildInput struct {
+	Journal *Journal
+	Parts   []*Part
+	Summary row.Summary
+	// Output is the resulting Segment, with only the parts that are carried over.
+	Output Segment
+}
+
+// GetBuildInput resolves the sources of the windows. They must be one sealed journal, or Segments that cover the
+// windows exactly and contain every one of inputs.
+func (g *Generation) GetBuildInput(windows Windows, inputs []PartID) (*BuildInput, error) {
+	if int(windows.Group) >= len(g.Groups) {
+		return nil, newConflict("group %d does not exist", windows.Group)
+	}
+	group := g.Groups[windows.Group]
+	input := &BuildInput{Output: Segment{FirstWindow: windows.FirstWindow, LastWindow: windows.LastWindow}}
+	if journal := group.GetJournal(windows.FirstWindow); journal != nil {
+		if windows.LastWindow != journal.Window || len(inputs) > 0 || !journal.IsSealed() {
+			return nil, newConflict("windows %+v are not exactly one sealed journal", windows)
+		}
+		input.Journal, input.Summary = journal, journal.SumSeals().Summary
+		input.Output.OpenTime, input.Output.CloseTime = journal.OpenTime, journal.CloseTime
+		return input, nil
+	}
+	segments, _ := group.GetSegments(windows.FirstWindow, windows.LastWindow)
+	nextWindow := windows.FirstWindow
+	for _, segment := range segments {
+		if segment.FirstWindow != nextWindow {
+			break
+		}
+		nextWindow = segment.LastWindow + 1
+		input.Output.Level = max(input.Output.Level, segment.Level+min(1, len(segments)-1))
+		for _, part := range segment.Parts {
+			if slices.Contains(inputs, part.ID) {
+				input.Parts = append(input.Parts, part)
+				input.Summary.Add(part.Info.Summary)
+			} else {
+				input.Output.Parts = append(input.Output.Parts, part)
+			}
+		}
+	}
+	if len(segments) == 0 || nextWindow != windows.LastWindow+1 || len(input.Parts) != len(inputs) {
+		return nil, newConflict("Segments do not cover the windows %+v exactly, or lack one of the parts %v", windows, inputs)
+	}
+	input.Output.OpenTime, input.Output.CloseTime = segments[0].OpenTime, segments[len(segments)-1].CloseTime
+	return input, nil
+}
+
+// replaceSources is the one place where the source of a window changes. It refuses to add or drop a row.
+func (g *Generation) replaceSources(windows Windows, inputs []PartID, parts []*Part) error {
+	input, err := g.GetBuildInput(windows, inputs)
+	if err != nil {
+		return err
+	}
+	if summary := sumParts(parts); summary != input.Summary {
+		return newConflict("parts of windows %+v have the summary %+v, expected %+v", windows, summary, input.Summary)
+	}
+	segment := input.Output
+	segment.setParts(append(segment.Parts, parts...))
+	group := copyItem(&g.Groups, int(windows.Group))
+	replaced, start := group.GetSegments(windows.FirstWindow, windows.LastWindow)
+	group.Segments = slices.Concat(group.Segments[:start], []*Segment{&segment}, group.Segments[start+len(replaced):])
+	group.Journals = deleteCopy(group.Journals, func(journal *Journal) bool { return journal == input.Journal })
+	g.retire(windows.Group, input.Journal, input.Parts)
+	return nil
+}
+
+func (g *Generation) removeBuild(id BuildID) (*Build, error) {
+	build := g.GetBuild(id)
+	if build == nil {
+		return nil, newConflict("build %d is not running", id)
+	}
+	g.Builds = deleteCopy(g.Builds, func(other *Build) bool { return other == build })
+	return build, nil
+}
+
+func (s *Segment) setParts(parts []*Part) { s.Parts, s.Summary = parts, sumParts(parts) }
+
+func sumParts(parts []*Part) (summary row.Summary) {
+	for _, part := range parts {
+		summary.Add(part.Info.Summary)
+	}
+	return summary
+}

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// OpenWindow rotates a group's journal: it opens the next window's shards and closes the previous window.
+type OpenWindow struct {
+	Group  row.GroupID
+	Window WindowNumber
+	Time   int64
+	// Placements lists the nodes of each shard. They are trusted in their current incarnations.
+	Placements [][]row.NodeID
+}
+
+func (e *OpenWindow) applyTo(g *Generation) error {
+	group, err := g.copyGroup(e.Group)
+	if err != nil {
+		return err
+	}
+	if e.Window != group.NextWindow || len(e.Placements) == 0 {
+		return newConflict("cannot open window %d of group %d with %d shards; the next window is %d",
+			e.Window, e.Group, len(e.Placements), group.NextWindow)
+	}
+	journal := &Journal{Window: e.Window, OpenTime: e.Time}
+	for _, nodes := range e.Placements {
+		if err := g.checkPlacement(nodes); err != nil {
+			return err
+		}
+		g.LastShard++
+		shard := &Shard{ID: g.LastShard, Group: e.Group}
+		for _, id := range nodes {
+			shard.Replicas = append(shard.Replicas, Replica{id, g.GetNode(id).Incarnation})
+		}
+		journal.Shards = append(journal.Shards, shard)
+	}
+	if count := len(group.Journals); count > 0 {
+		copyItem(&group.Journals, count-1).CloseTime = e.Time
+	}
+	group.Journals = appendCopy(group.Journals, journal)
+	group.NextWindow++
+	return nil
+}
+
+// SealShard fixes the content of a shard. The first seal wins.
+type SealShard struct {
+	Group  row.GroupID
+	Shard  row.ShardID
+	Prefix Prefix
+	// LossCause, if not empty, records a gap: committed rows may be absent from Prefix.
+	LossCause string
+}
+
+func (e *SealShard) applyTo(g *Generation) error {
+	group, journal, shard, err := g.copyShard(e.Group, e.Shard)
+	switch {
+	case err != nil:
+		return err
+	case shard.Seal != nil:
+		return newConflict("shard %d is already sealed", e.Shard)
+	case journal.Window == group.NextWindow-1:
+		return newConflict("shard %d is in the last window of group %d, which writers need", e.Shard, e.Group)
+	}
+	shard.Seal = &e.Prefix
+	if e.LossCause != "" {
+		// The lost rows can have any time that intake accepted during the window.
+		maxTime := max(journal.OpenTime, journal.CloseTime) + int64(row.MaxFutureTime)
+		group.Gaps = appendCopy(group.Gaps, Gap{math.MinInt64, maxTime, FormatShard(e.Shard), e.LossCause})
+	}
+	return nil
+}
+
+// FormatShard returns the name of a shard in gaps, coverage and messages.
+func FormatShard(id row.ShardID) string { return fmt.Sprintf("shard %d", id) }
+
+// FormatPart returns the name of a part in gaps, coverage and messages.
+func FormatPart(id PartID) string { return "part " + id.String() }
+
+func (g *Generation) copyShard(groupID row.GroupID, id row.ShardID) (*Group, *Journal, *Shard, error) {
+	group, err := g.copyGroup(groupID)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	for journalIndex, journal := range group.Journals {
+		if index := slices.Index(journal.Shards, journal.getShard(id)); index >= 0 {
+			journal = copyItem(&group.Journals, journalIndex)
+			return group, journal, copyItem(&journal.Shards, index), nil
+		}
+	}
+	return nil, nil, nil, newConflict("shard %d serves no window of group %d", id, groupID)
+}

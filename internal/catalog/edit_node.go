@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Join registers a process start and grants it the node's next incarnation.
+type Join struct {
+	// ID 0 stands for the node that has PeerAddress, or else for the next unused ID.
+	ID                                      row.NodeID
+	BootID                                  uint64
+	PeerAddress, HTTPAddress, FailureDomain string
+}
+
+func (e *Join) applyTo(g *Generation) error {
+	id := e.ID
+	owner := findFirst(g.Nodes, func(node *Node) bool { return node.PeerAddress == e.PeerAddress && node.State != NodeRemoved })
+	switch {
+	case owner != nil && id != 0 && id != owner.ID:
+		return newConflict("peer address %s belongs to node %d, not to node %d", e.PeerAddress, owner.ID, id)
+	case owner != nil:
+		id = owner.ID
+	case id == 0 && len(g.Nodes) == 0:
+		id = 1
+	case id == 0:
+		id = g.Nodes[len(g.Nodes)-1].ID + 1
+	}
+	index, exists := g.findNode(id)
+	if !exists {
+		g.Nodes = slices.Insert(slices.Clip(g.Nodes), index, &Node{ID: id})
+	}
+	node := copyItem(&g.Nodes, index)
+	if owner == nil && node.State == NodeUp {
+		return newConflict("node %d is up at %s, and cannot also join at %s", id, node.PeerAddress, e.PeerAddress)
+	}
+	if node.BootID != e.BootID || !exists {
+		node.Incarnation++
+		node.BootID, node.State = e.BootID, NodeUp
+		node.PeerAddress, node.HTTPAddress, node.FailureDomain = e.PeerAddress, e.HTTPAddress, e.FailureDomain
+	}
+	return nil
+}
+
+// SetNodeState changes the state of one incarnation of a node. Only a new incarnation leaves NodeRemoved.
+type SetNodeState struct {
+	Replica Replica
+	State   NodeState
+}
+
+func (e *SetNodeState) applyTo(g *Generation) error {
+	node, err := g.copyNode(e.Replica.Node)
+	if err != nil {
+		return err
+	}
+	if node.Incarnation != e.Replica.Incarnation || (node.State == NodeRemoved && e.State != NodeRemoved) {
+		return newConflict("node %d is %s in incarnation %d", node.ID, node.State, node.Incarnation)
+	}
+	node.State = e.State
+	return nil
+}
+
+// SetDraining starts or cancels the drain of a node.
+type SetDraining struct {
+	Node     row.NodeID
+	Draining bool
+}
+
+func (e *SetDraining) applyTo(g *Generation) error {
+	node, err := g.copyNode(e.Node)
+	if err == nil {
+		node.Draining = e.Draining
+	}
+	return err
+}
+
+// ChangeCopyset replaces the members of a copyset, and aborts the builds that write to the previous members.
+type ChangeCopyset struct {
+	ID    CopysetID
+	Nodes []row.NodeID
+}
+
+func (e *ChangeCopyset) applyTo(g *Generation) error {
+	if int(e.ID) >= len(g.Copysets) {
+		return newConflict("copyset %d does not exist", e.ID)
+	}
+	copyset := copyItem(&g.Copysets, int(e.ID))
+	copyset.Leaving = deleteCopy(copyset.GetHolders(), func(id row.NodeID) bool { return slices.Contains(e.Nodes, id) })
+	copyset.Nodes, copyset.ChangedAt = e.Nodes, g.Number
+	g.Builds = deleteCopy(g.Builds, func(build *Build) bool { return build.Copyset == e.ID })
+	return g.checkPlacement(e.Nodes)
+}
+
+// ReleaseCopyset lets the former members of a copyset delete their copies.
+type ReleaseCopyset struct {
+	ID        CopysetID
+	ChangedAt uint64
+}
+
+func (e *ReleaseCopyset) applyTo(g *Generation) error {
+	if int(e.ID) >= len(g.Copysets) || g.Copysets[e.ID].ChangedAt != e.ChangedAt {
+		return newConflict("copyset %d was not last changed in generation %d", e.ID, e.ChangedAt)
+	}
+	copyItem(&g.Copysets, int(e.ID)).Leaving = nil
+	return nil
+}
+
+func (g *Generation) copyNode(id row.NodeID) (*Node, error) {
+	index, ok := g.findNode(id)
+	if !ok {
+		return nil, newConflict("node %d does not exist", id)
+	}
+	return copyItem(&g.Nodes, index), nil
+}
+
+// checkPlacement checks that nodes lists ReplicaCount distinct, known nodes.
+func (g *Generation) checkPlacement(nodes []row.NodeID) error {
+	for index, id := range nodes {
+		if g.GetNode(id) == nil || slices.Contains(nodes[:index], id) {
+			return newConflict("placement %v has the unknown or repeated node %d", nodes, id)
+		}
+	}
+	if len(nodes) != g.Settings.ReplicaCount {
+		return newConflict("placement %v does not have %d nodes", nodes, g.Settings.ReplicaCount)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// RaiseFloor raises the retention floor and retires every part that lies wholly below it.
+type RaiseFloor struct{ Floor int64 }
+
+func (e *RaiseFloor) applyTo(g *Generation) error {
+	if e.Floor <= g.Floor {
+		return newConflict("floor %d is not above %d", e.Floor, g.Floor)
+	}
+	g.Floor = e.Floor
+	isExpired := func(part *Part) bool { return part.Info.Summary.MaxTime < e.Floor }
+	for id := range g.Groups {
+		group := copyItem(&g.Groups, id)
+		group.Gaps = deleteCopy(group.Gaps, func(gap Gap) bool { return gap.MaxTime < e.Floor })
+		for index, segment := range group.Segments {
+			if segment.Summary.MinTime < e.Floor && slices.ContainsFunc(segment.Parts, isExpired) {
+				g.retireParts(row.GroupID(id), group, index, isExpired)
+			}
+		}
+		for len(group.Segments) > 0 && g.isExpiredSegment(row.GroupID(id), group.Segments[0]) {
+			group.Segments = group.Segments[1:]
+		}
+	}
+	return nil
+}
+
+func (g *Generation) isExpiredSegment(group row.GroupID, segment *Segment) bool {
+	return len(segment.Parts) == 0 && segment.CloseTime < g.Floor &&
+		!g.IsBuilding(Windows{group, segment.FirstWindow, segment.LastWindow})
+}
+
+// Reclaim declares dead the files that were retired in generations up to Through.
+type Reclaim struct{ Through uint64 }
+
+func (e *Reclaim) applyTo(g *Generation) error {
+	g.Retired = deleteCopy(g.Retired, func(retired *Retirement) bool { return retired.Generation <= e.Through })
+	return nil
+}
+
+// DeclareLost replaces a part, or a sealed shard, of which no good copy is left, with a recorded gap.
+type DeclareLost struct {
+	Group row.GroupID
+	// Shard is 0 if the edit names Part.
+	Shard row.ShardID
+	Part  PartID
+	Cause string
+}
+
+func (e *DeclareLost) applyTo(g *Generation) error {
+	if e.Shard != 0 {
+		group, journal, shard, err := g.copyShard(e.Group, e.Shard)
+		if err != nil {
+			return err
+		}
+		if shard.Seal == nil || shard.Seal.Length == 0 {
+			return newConflict("shard %d is unsealed or empty", e.Shard)
+		}
+		group.Gaps = appendCopy(group.Gaps, Gap{shard.Seal.Summary.MinTime, shard.Seal.Summary.MaxTime, FormatShard(e.Shard), e.Cause})
+		shard.Seal = &Prefix{}
+		g.Builds = deleteCopy(g.Builds, func(build *Build) bool { return build.Group == e.Group && build.FirstWindow == journal.Window })
+		return nil
+	}
+	group, err := g.copyGroup(e.Group)
+	if err != nil {
+		return err
+	}
+	lost, segment := group.FindPart(e.Part)
+	if lost == nil {
+		return newConflict("part %s serves no window of group %d", e.Part, e.Group)
+	}
+	group.Gaps = appendCopy(group.Gaps, Gap{lost.Info.Summary.MinTime, lost.Info.Summary.MaxTime, FormatPart(e.Part), e.Cause})
+	g.retireParts(e.Group, group, slices.Index(group.Segments, segment), func(part *Part) bool { return part == lost })
+	return nil
+}
+
+// retireParts removes parts from a Segment of group, which must be a copy, and aborts the builds that read them.
+func (g *Generation) retireParts(id row.GroupID, group *Group, segmentIndex int, isRetired func(*Part) bool) {
+	segment := copyItem(&group.Segments, segmentIndex)
+	retired := deleteCopy(segment.Parts, func(part *Part) bool { return !isRetired(part) })
+	segment.setParts(deleteCopy(segment.Parts, isRetired))
+	g.Builds = deleteCopy(g.Builds, func(build *Build) bool {
+		return slices.ContainsFunc(retired, func(part *Part) bool { return slices.Contains(build.Inputs, part.ID) })
+	})
+	g.retire(id, nil, retired)
+}
+
+func (g *Generation) retire(group row.GroupID, journal *Journal, parts []*Part) {
+	if journal != nil || len(parts) > 0 {
+		g.Retired = appendCopy(g.Retired, &Retirement{g.Number, group, journal, parts})
+	}
+}

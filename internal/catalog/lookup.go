@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// GetQuorum returns the number of replicas that must hold a row before it is committed.
+func (s Settings) GetQuorum() int { return s.ReplicaCount/2 + 1 }
+
+func (g *Generation) findNode(id row.NodeID) (index int, ok bool) {
+	return slices.BinarySearchFunc(g.Nodes, id, func(node *Node, id row.NodeID) int { return cmp.Compare(node.ID, id) })
+}
+
+// GetNode returns the node, or nil if it is unknown.
+func (g *Generation) GetNode(id row.NodeID) *Node {
+	if index, ok := g.findNode(id); ok {
+		return g.Nodes[index]
+	}
+	return nil
+}
+
+// IsUp reports whether the node is known and in the state NodeUp.
+func (g *Generation) IsUp(id row.NodeID) bool {
+	node := g.GetNode(id)
+	return node != nil && node.State == NodeUp
+}
+
+// GetShard returns the shard, or nil if no serving journal of the group has it.
+func (g *Generation) GetShard(group row.GroupID, id row.ShardID) *Shard {
+	if int(group) >= len(g.Groups) {
+		return nil
+	}
+	for _, journal := range slices.Backward(g.Groups[group].Journals) {
+		if shard := journal.getShard(id); shard != nil {
+			return shard
+		}
+	}
+	return nil
+}
+
+// IsShardClosed reports whether the shard is known to be sealed.
+func (g *Generation) IsShardClosed(group row.GroupID, id row.ShardID) bool {
+	shard := g.GetShard(group, id)
+	return id <= g.LastShard && (shard == nil || shard.Seal != nil)
+}
+
+// IsShardDead reports whether the shard was opened, retired and reclaimed. A shard that is newer than the
+// generation is not dead, so a node with a stale generation deletes nothing that is in use.
+func (g *Generation) IsShardDead(id row.ShardID) bool {
+	if id > g.LastShard {
+		return false
+	}
+	for shard := range g.Shards() {
+		if shard.ID == id {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(g.Retired, func(retired *Retirement) bool {
+		return retired.Journal != nil && retired.Journal.getShard(id) != nil
+	})
+}
+
+// Shards iterates over the shards of all serving journals.
+func (g *Generation) Shards() iter.Seq[*Shard] {
+	return func(yield func(*Shard) bool) {
+		for _, group := range g.Groups {
+			for _, journal := range group.Journals {
+				for _, shard := range journal.Shards {
+					if !yield(shard) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Parts iterates over the parts of all Segments.
+func (g *Generation) Parts() iter.Seq2[row.GroupID, *Part] {
+	return func(yield func(row.GroupID, *Part) bool) {
+		for id, group := range g.Groups {
+			for _, segment := range group.Segments {
+				for _, part := range segment.Parts {
+					if !yield(row.GroupID(id), part) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// GetBuild returns the unfinished build, or nil.
+func (g *Generation) GetBuild(id BuildID) *Build {
+	return findFirst(g.Builds, func(build *Build) bool { return build.ID == id })
+}
+
+// IsBuilding reports whether an unfinished build covers one of the windows.
+func (g *Generation) IsBuilding(windows Windows) bool {
+	return slices.ContainsFunc(g.Builds, func(build *Build) bool {
+		return build.Group == windows.Group && build.FirstWindow <= windows.LastWindow && windows.FirstWindow <= build.LastWindow
+	})
+}
+
+// HasUnsealedShards reports whether an unsealed shard names the node in an incarnation below the given one.
+func (g *Generation) HasUnsealedShards(node row.NodeID, below Incarnation) bool {
+	for shard := range g.Shards() {
+		if replica, ok := shard.GetReplica(node); ok && shard.Seal == nil && replica.Incarnation < below {
+			return true
+		}
+	}
+	return false
+}
+
+// GetReplica returns the shard's replica on the node, if it has one.
+func (s *Shard) GetReplica(node row.NodeID) (Replica, bool) {
+	for _, replica := range s.Replicas {
+		if replica.Node == node {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// GetJournal returns the journal that serves the window, or nil.
+func (g *Group) GetJournal(window WindowNumber) *Journal {
+	return findFirst(g.Journals, func(journal *Journal) bool { return journal.Window == window })
+}
+
+// GetSegments returns the Segments that lie within the windows first to last, and the index of the first one.
+func (g *Group) GetSegments(first, last WindowNumber) (segments []*Segment, start int) {
+	start, _ = slices.BinarySearchFunc(g.Segments, first, func(segment *Segment, window WindowNumber) int {
+		return cmp.Compare(segment.FirstWindow, window)
+	})
+	end := start
+	for end < len(g.Segments) && g.Segments[end].LastWindow <= last {
+		end++
+	}
+	return g.Segments[start:end], start
+}
+
+// FindPart returns the part and its Segment, or nils.
+func (g *Group) FindPart(id PartID) (*Part, *Segment) {
+	for _, segment := range slices.Backward(g.Segments) {
+		if part := findFirst(segment.Parts, func(part *Part) bool { return part.ID == id }); part != nil {
+			return part, segment
+		}
+	}
+	return nil, nil
+}
+
+func (j *Journal) getShard(id row.ShardID) *Shard {
+	return findFirst(j.Shards, func(shard *Shard) bool { return shard.ID == id })
+}
+
+// IsSealed reports whether every shard of the journal is sealed.
+func (j *Journal) IsSealed() bool {
+	return !slices.ContainsFunc(j.Shards, func(shard *Shard) bool { return shard.Seal == nil })
+}
+
+// SumSeals returns the sum over the journal's sealed shards.
+func (j *Journal) SumSeals() (total Prefix) {
+	for _, shard := range j.Shards {
+		if shard.Seal != nil {
+			total.Length += shard.Seal.Length
+			total.DecodedSize += shard.Seal.DecodedSize
+			total.Summary.Add(shard.Seal.Summary)
+		}
+	}
+	return total
+}
+
+// GetHolders returns the nodes that can have copies: the members, then the former members.
+func (c *Copyset) GetHolders() []row.NodeID { return slices.Concat(c.Nodes, c.Leaving) }
+
+func findFirst[T any](items []*T, isMatch func(*T) bool) *T {
+	if index := slices.IndexFunc(items, isMatch); index >= 0 {
+		return items[index]
+	}
+	return nil
+}
