@@ -1,0 +1,230 @@
+package workload
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+	"time"
+)
+
+// QueryClass is the kind of a query.
+type QueryClass string
+
+// The query classes. Each lookup class has its own latency target.
+const (
+	ClassService    QueryClass = "service"
+	ClassLookupHour QueryClass = "lookup_1h"
+	ClassLookupDay  QueryClass = "lookup_24h"
+	ClassLookupAll  QueryClass = "lookup_14d"
+	ClassScan       QueryClass = "scan"
+	ClassExport     QueryClass = "export"
+)
+
+// Values of Query.Start, Query.End and Query.Service that restrict nothing.
+const (
+	NoStart    = math.MinInt64
+	NoEnd      = math.MaxInt64
+	AnyService = -1
+)
+
+// Filter is an expression of the query language with an equivalent test on Traits.
+// The zero value matches every row.
+type Filter struct {
+	Text string
+	// Marker, unless it is MarkerNone, is on every matching row.
+	Marker  Marker
+	matches func(*schema, Traits) bool
+}
+
+// indexedFilters is ordered by popularity. A filter without a marker matches about 1% of a
+// service's rows or more, which bounds the rows that a checker examines for one page.
+var indexedFilters = []Filter{
+	{},
+	{Text: "severity=ERROR", matches: func(_ *schema, t Traits) bool { return t.Severity == SeverityError }},
+	{Text: "timeout", matches: func(s *schema, t Traits) bool {
+		return t.Signal == SignalLog && t.Marker == MarkerNone && s.messages[t.Severity][t.messageIndex].hasTimeoutWord
+	}},
+	{Text: "signal=log", matches: func(_ *schema, t Traits) bool { return t.Signal == SignalLog }},
+	{Text: "deadlock", Marker: MarkerDeadlock},
+	{Text: "(http.response.status_code>=500 OR attributes.status>=500)", matches: func(_ *schema, t Traits) bool { return t.Status >= 500 }},
+	{Text: "(duration_ns>250ms OR severity=WARN)", matches: func(_ *schema, t Traits) bool {
+		return t.Duration > int64(250*time.Millisecond) || t.Severity == SeverityWarn
+	}},
+	{Text: "body:checksum mismatch", Marker: MarkerChecksum},
+	{Text: "oomkilled", Marker: MarkerEviction},
+	{Text: "severity!=INFO NOT trace_id:*", matches: func(_ *schema, t Traits) bool { return t.Severity != SeverityInfo && !t.HasTrace }},
+	{Text: "segfault", Marker: MarkerSegfault},
+}
+
+// scanFilters contain no whole word, so a token index cannot answer them.
+var scanFilters = []Filter{
+	{Text: `"ksum mismat"`, Marker: MarkerChecksum},
+	{Text: `body:"OMKill"`, Marker: MarkerEviction},
+	{Text: `body=~"[0-9]+ of [0-9]+ [a-z]+ un[a-z]+$"`, Marker: MarkerChecksum},
+	{Text: `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`, Marker: MarkerDeadlock},
+	{Text: `body=~"0x[0-9a-f]{16}"`, Marker: MarkerSegfault},
+}
+
+var filterPopularity = NewZipf(len(indexedFilters), 1)
+
+// Query is a query and the way in which its client pages through it.
+type Query struct {
+	Class QueryClass
+	// Groups is nil for all groups.
+	Groups []int
+	// Start and End are the half-open range in Unix nanoseconds.
+	Start, End int64
+	Descending bool
+	Service    int
+	Filter     Filter
+	// Trace, unless nil, restricts the query to one trace ID.
+	Trace *Trace
+
+	// MaxPageCount is the number of pages after which the client abandons the query.
+	MaxPageCount int
+	// Pause is the time between a page and the request for the next.
+	Pause time.Duration
+}
+
+// NewFullQuery returns the ascending query for all rows.
+func NewFullQuery() Query {
+	return Query{Class: ClassExport, Start: NoStart, End: NoEnd, Service: AnyService, MaxPageCount: math.MaxInt}
+}
+
+// RequestLog gives access to the requests sent so far, which lookups take their IDs from.
+type RequestLog interface {
+	GetRequestCount() uint32
+	// GetRequest returns nil if the request with this number is unknown.
+	GetRequest(number uint32) *Request
+}
+
+// GetQuery returns the query with this number, for sending at sendTime.
+func (g *Generator) GetQuery(number uint64, sendTime time.Time, log RequestLog) Query {
+	r := newRandom(g.config.Seed, streamQuery, number)
+	query := NewFullQuery()
+	query.Descending = r.drawBool(0.85)
+	query.Start = sendTime.UnixNano() - int64(r.drawLogUniform(float64(5*time.Minute), float64(time.Hour)))
+	if r.drawBool(0.5) {
+		query.End = sendTime.UnixNano()
+	}
+	drawPaging(&query, &r)
+	switch percentile := r.drawInt(100); {
+	case percentile < 10:
+		g.drawLookup(&query, &r, sendTime, log)
+	case percentile < 12:
+		query.Class, query.Filter = ClassScan, scanFilters[r.drawInt(len(scanFilters))]
+		if r.drawBool(0.75) {
+			g.drawQueryService(&query, &r)
+		}
+	case percentile < 13:
+		query.Start, query.Descending = sendTime.Add(-time.Hour).UnixNano(), false
+		query.Pause = 2*time.Second + time.Duration(r.drawInt(int(18*time.Second)))
+		query.MaxPageCount = int(time.Hour / query.Pause)
+		g.drawQueryService(&query, &r)
+	default:
+		query.Class, query.Filter = ClassService, indexedFilters[filterPopularity.GetIndex(r.drawFloat())]
+		g.drawQueryService(&query, &r)
+		if request := drawRecentRequest(&r, log); request != nil && r.drawBool(0.05) {
+			g.alignRange(&query, &r, request)
+		}
+	}
+	return query
+}
+
+func drawPaging(query *Query, r *random) {
+	query.MaxPageCount = 1
+	if r.drawBool(0.5) {
+		return
+	}
+	query.MaxPageCount = int(r.drawLogUniform(2, 8))
+	query.Pause = time.Duration(r.drawLogUniform(float64(100*time.Millisecond), float64(3*time.Second)))
+	if r.drawBool(0.04) { // A slow pager outlasts its pin and the journals that it started on.
+		query.Pause = 20*time.Second + time.Duration(r.drawInt(int(70*time.Second)))
+	}
+}
+
+func (g *Generator) drawQueryService(query *Query, r *random) {
+	_, queryFactor := g.config.Mix.GetRateFactors()
+	query.Service = g.drawService(r, queryFactor)
+	query.Groups = []int{g.GetGroup(query.Service)}
+}
+
+// alignRange puts the bound at which the scan starts exactly on a row of request.
+func (g *Generator) alignRange(query *Query, r *random, request *Request) {
+	index := r.drawInt(request.RowCount)
+	query.Service = int(request.GetSection(index).Service)
+	query.Groups = []int{g.GetGroup(query.Service)}
+	query.Start = g.GetTraits(request, index).Time
+	if query.Descending {
+		query.Start -= int64(5 * time.Minute)
+	}
+	query.End = query.Start + int64(5*time.Minute)
+}
+
+func (g *Generator) drawLookup(query *Query, r *random, sendTime time.Time, log RequestLog) {
+	age := time.Hour
+	switch percentile := r.drawInt(100); {
+	case percentile < 70:
+		query.Class = ClassLookupHour
+	case percentile < 90:
+		query.Class, age = ClassLookupDay, 24*time.Hour
+	default:
+		query.Class, age = ClassLookupAll, 14*24*time.Hour
+	}
+	query.Start = sendTime.Add(-age).UnixNano()
+	query.Trace = &Trace{uint32(r.drawInt(1 << 31)), MaxRequestRows} // No row has this index.
+	if r.drawBool(0.5) {
+		return
+	}
+	const maxAttemptCount = 32
+	for range maxAttemptCount {
+		request := drawRecentRequest(r, log)
+		if request == nil {
+			continue
+		}
+		index := r.drawInt(request.RowCount)
+		if traits := g.GetTraits(request, index); traits.HasTrace && traits.Time >= query.Start {
+			*query.Trace = getTrace(request.Number, index)
+			return
+		}
+	}
+}
+
+// drawRecentRequest picks a request whose distance from the newest is log-uniform. It may return nil.
+func drawRecentRequest(r *random, log RequestLog) *Request {
+	count := log.GetRequestCount()
+	return log.GetRequest(count - uint32(r.drawLogUniform(1, float64(count)+1)))
+}
+
+// GetQueryText returns the "query" field of query.
+func (g *Generator) GetQueryText(query *Query) string {
+	switch {
+	case query.Trace != nil:
+		traceID := g.getTraceID(*query.Trace)
+		return "trace_id=" + hex.EncodeToString(traceID[:])
+	case query.Service == AnyService:
+		return query.Filter.Text
+	}
+	text := `service.name="` + g.serviceNames[query.Service] + `"`
+	if query.Filter.Text != "" {
+		text += " AND " + query.Filter.Text
+	}
+	return text
+}
+
+// MatchesService reports whether query can match rows of service.
+func (g *Generator) MatchesService(query *Query, service int) bool {
+	return (query.Service == AnyService || query.Service == service) &&
+		(query.Groups == nil || slices.Contains(query.Groups, g.GetGroup(service)))
+}
+
+// MatchesRow reports whether query, with its range and groups, matches the row at index of request,
+// which has these traits.
+func (g *Generator) MatchesRow(query *Query, request *Request, index int, traits Traits) bool {
+	filter := &query.Filter
+	return traits.Time >= query.Start && traits.Time < query.End &&
+		(filter.Marker == MarkerNone || filter.Marker == traits.Marker) &&
+		(filter.matches == nil || filter.matches(g.schema, traits)) &&
+		(query.Trace == nil || traits.HasTrace && *query.Trace == getTrace(request.Number, index)) &&
+		g.MatchesService(query, int(request.GetSection(index).Service))
+}
