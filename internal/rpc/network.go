@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// Network provides byte streams between addresses.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// TCP is the operating system's Network. Keepalive probes are off, because an Endpoint detects silent peers itself.
+type TCP struct{}
+
+// Listen implements Network.
+func (TCP) Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+}
+
+// Dial implements Network.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
+// TLS encrypts another Network.
+type TLS struct {
+	// Config serves both roles. An empty ServerName defaults to the host of the dialed address.
+	Config *tls.Config
+	// Network defaults to TCP.
+	Network Network
+}
+
+func (t TLS) getNetwork() Network {
+	if t.Network == nil {
+		return TCP{}
+	}
+	return t.Network
+}
+
+// Listen implements Network.
+func (t TLS) Listen(address string) (net.Listener, error) {
+	listener, err := t.getNetwork().Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, t.Config), nil
+}
+
+// Dial implements Network. The handshake runs on first use of the connection.
+func (t TLS) Dial(ctx context.Context, address string) (net.Conn, error) {
+	config := t.Config
+	if host, _, err := net.SplitHostPort(address); err == nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName = host
+	}
+	socket, err := t.getNetwork().Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Client(socket, config), nil
+}
+
+// closeSocket never blocks. It omits TLS's closing alert, which can wait 5 s for a stalled peer; frames carry their
+// size, so truncation is detected without it.
+func closeSocket(socket net.Conn) {
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	_ = socket.Close()
+}
