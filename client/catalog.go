@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// SourceKind is the stage of a source's life cycle.
+type SourceKind string
+
+// Values of SourceKind.
+const (
+	KindActive  SourceKind = "active"
+	KindSealed  SourceKind = "sealed"
+	KindSegment SourceKind = "segment"
+)
+
+// Catalog lists a cluster's sources, newest first, and its pins, nodes and recorded gaps.
+type Catalog struct {
+	Generation     uint64    `json:"generation"`
+	RetentionFloor time.Time `json:"retention_floor,omitzero"`
+	Sources        []Source  `json:"sources"`
+	Pins           []Pin     `json:"pins"`
+	Nodes          []Node    `json:"nodes"`
+	Gaps           []Gap     `json:"gaps"`
+	// NextCursor is empty if there are no further sources.
+	NextCursor string `json:"next_cursor,omitzero"`
+}
+
+// Source is a journal or a Segment. One that is not serving is retired and awaits reclaim.
+type Source struct {
+	Group       int        `json:"group"`
+	Kind        SourceKind `json:"kind"`
+	Serving     bool       `json:"serving"`
+	ID          uint64     `json:"id"`
+	FirstWindow uint64     `json:"first_window"`
+	LastWindow  uint64     `json:"last_window"`
+	RowCount    uint64     `json:"row_count"`
+	Bytes       uint64     `json:"bytes"`
+	Start       time.Time  `json:"start,omitzero"`
+	End         time.Time  `json:"end,omitzero"`
+	Nodes       []uint32   `json:"nodes"`
+}
+
+// Pin is the oldest generation that a node holds back from reclaim.
+type Pin struct {
+	Node       uint32 `json:"node"`
+	Generation uint64 `json:"generation"`
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	ID            uint32 `json:"id"`
+	State         string `json:"state"`
+	HTTP          string `json:"http"`
+	FailureDomain string `json:"failure_domain"`
+	Incarnation   uint64 `json:"incarnation"`
+	Draining      bool   `json:"draining"`
+	Voter         bool   `json:"voter"`
+	Leader        bool   `json:"leader"`
+}
+
+// GetCatalog returns the catalog with all its sources.
+func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
+	return c.GetRecentCatalog(ctx, 0)
+}
+
+// GetRecentCatalog returns the catalog with its newest maxSources sources; 0 means all. If the sources span several
+// responses, the other fields are those of the first.
+func (c *Client) GetRecentCatalog(ctx context.Context, maxSources int) (*Catalog, error) {
+	catalog, err := c.GetCatalogPage(ctx, "", min(maxSources, DefaultLimit))
+	if err != nil {
+		return nil, err
+	}
+	for catalog.NextCursor != "" && (maxSources <= 0 || len(catalog.Sources) < maxSources) {
+		page, err := c.GetCatalogPage(ctx, catalog.NextCursor, min(maxSources-len(catalog.Sources), DefaultLimit))
+		if err != nil {
+			return nil, err
+		}
+		catalog.Sources, catalog.NextCursor = append(catalog.Sources, page.Sources...), page.NextCursor
+	}
+	return catalog, nil
+}
+
+// GetCatalogPage returns one response of the catalog. An empty cursor selects the first, and a limit of 0 or less
+// the server's default number of sources.
+func (c *Client) GetCatalogPage(ctx context.Context, cursor string, limit int) (*Catalog, error) {
+	parameters := url.Values{}
+	if cursor != "" {
+		parameters.Set("cursor", cursor)
+	}
+	if limit > 0 {
+		parameters.Set("limit", strconv.Itoa(limit))
+	}
+	target := url.URL{Path: "/api/v1/catalog", RawQuery: parameters.Encode()}
+	body, err := c.send(ctx, request{method: http.MethodGet, path: target.String()})
+	if err != nil {
+		return nil, err
+	}
+	catalog := new(Catalog)
+	if err := json.Unmarshal(body, catalog); err != nil {
+		return nil, fmt.Errorf("decode catalog: %w", err)
+	}
+	return catalog, nil
+}

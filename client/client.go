@@ -1,0 +1,226 @@
+// Package client appends rows to a Tollway cluster and pages through queries over its HTTP API.
+//
+// Every request is safe to repeat, so the client retries transport errors and the statuses 429, 502, 503 and 504 on
+// the next address.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultMaxAttempts    = 10
+	defaultAttemptTimeout = 30 * time.Second
+	initialBackoff        = 50 * time.Millisecond
+	maxBackoff            = 2 * time.Second
+	maxRetryAfter         = 30 * time.Second
+	maxErrorTextSize      = 512
+	maxPreallocatedSize   = 64 << 20
+)
+
+// Values of Error.Code.
+const (
+	CodeInvalidRequest  = "invalid_request"
+	CodeUnauthenticated = "unauthenticated"
+	CodeForbidden       = "forbidden"
+	CodeGone            = "gone"
+	CodeTooLarge        = "too_large"
+	CodeOverloaded      = "overloaded"
+	CodeUnavailable     = "unavailable"
+)
+
+// Error is a response with a status other than 2xx. Code is empty if the body is not a Tollway error.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+
+	retryAfter time.Duration
+}
+
+func (e *Error) Error() string {
+	if e.Code == "" {
+		return fmt.Sprintf("HTTP status %d: %s", e.Status, e.Message)
+	}
+	return e.Code + ": " + e.Message
+}
+
+func (e *Error) isRetryable() bool {
+	switch e.Status {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
+// Client sends requests to one node of a cluster until that node fails, then to the next. It is safe for concurrent use.
+type Client struct {
+	addresses      []string
+	httpClient     *http.Client
+	maxAttempts    int
+	attemptTimeout time.Duration
+	addressIndex   atomic.Int64
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithHTTPClient replaces http.DefaultClient.
+func WithHTTPClient(httpClient *http.Client) Option {
+	return func(c *Client) { c.httpClient = httpClient }
+}
+
+// WithMaxAttempts sets how often one request is sent at most. The default is 10; 1 disables retries.
+func WithMaxAttempts(count int) Option {
+	return func(c *Client) { c.maxAttempts = count }
+}
+
+// WithAttemptTimeout bounds each attempt, so that a paused node causes a retry. The default is 30 s.
+func WithAttemptTimeout(timeout time.Duration) Option {
+	return func(c *Client) { c.attemptTimeout = timeout }
+}
+
+// New returns a client for the nodes at addresses, each a base URL or HOST:PORT. It opens no connection.
+func New(addresses []string, options ...Option) (*Client, error) {
+	c := &Client{httpClient: http.DefaultClient, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
+	for _, option := range options {
+		option(c)
+	}
+	switch {
+	case len(addresses) == 0:
+		return nil, errors.New("at least one address is required")
+	case c.maxAttempts < 1:
+		return nil, fmt.Errorf("max attempts is %d; expected at least 1", c.maxAttempts)
+	case c.attemptTimeout <= 0:
+		return nil, fmt.Errorf("attempt timeout is %s; expected a positive duration", c.attemptTimeout)
+	}
+	for _, address := range addresses {
+		baseURL, err := parseAddress(address)
+		if err != nil {
+			return nil, err
+		}
+		c.addresses = append(c.addresses, baseURL)
+	}
+	return c, nil
+}
+
+func parseAddress(address string) (baseURL string, err error) {
+	text := strings.TrimSpace(address)
+	if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Hostname() == "" || parsed.RawQuery != "" || parsed.Fragment != "" ||
+		parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("address %q is invalid; expected http://HOST:PORT, https://HOST:PORT or HOST:PORT", address)
+	}
+	return strings.TrimRight(parsed.String(), "/"), nil
+}
+
+// request is one API call. Every attempt sends the same bytes.
+type request struct {
+	method, path string
+	header       http.Header
+	body         []byte
+}
+
+// send returns the body of the first 2xx response.
+func (c *Client) send(ctx context.Context, r request) ([]byte, error) {
+	index := int(c.addressIndex.Load())
+	backoff := initialBackoff
+	var lastResponseErr error
+	for attempt := 1; ; attempt++ {
+		body, err := c.sendOnce(ctx, c.addresses[index], r)
+		if err == nil {
+			return body, nil
+		}
+		var delay time.Duration
+		if responseErr, ok := errors.AsType[*Error](err); ok {
+			if !responseErr.isRetryable() {
+				return nil, err
+			}
+			lastResponseErr, delay = err, responseErr.retryAfter
+		} else if lastResponseErr != nil {
+			// A live node's response names the cause, which a dead node's transport error must not hide.
+			err = fmt.Errorf("%w; then %w", lastResponseErr, err)
+		}
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return nil, ctx.Err()
+		}
+		index = (index + 1) % len(c.addresses)
+		c.addressIndex.Store(int64(index))
+		if attempt == c.maxAttempts || ctx.Err() != nil {
+			return nil, err
+		}
+		if attempt%len(c.addresses) == 0 { // Every address has failed once more.
+			delay = max(delay, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, maxBackoff)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w after: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func (c *Client) sendOnce(ctx context.Context, address string, r request) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.attemptTimeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, address+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.header != nil {
+		httpRequest.Header = r.header.Clone()
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := readBody(response)
+	if err != nil {
+		return nil, fmt.Errorf("read the response of %s: %w", httpRequest.URL.Redacted(), err)
+	}
+	if response.StatusCode/100 != 2 {
+		return nil, parseError(response, body)
+	}
+	return body, nil
+}
+
+func readBody(response *http.Response) ([]byte, error) {
+	if response.ContentLength <= 0 || response.ContentLength > maxPreallocatedSize {
+		return io.ReadAll(response.Body)
+	}
+	body := make([]byte, response.ContentLength)
+	_, err := io.ReadFull(response.Body, body)
+	return body, err
+}
+
+func parseError(response *http.Response, body []byte) *Error {
+	var envelope struct {
+		Error Error `json:"error"`
+	}
+	result := &envelope.Error
+	if json.Unmarshal(body, &envelope) != nil || result.Code == "" {
+		result = &Error{Message: string(bytes.TrimSpace(body[:min(len(body), maxErrorTextSize)]))}
+	}
+	result.Status = response.StatusCode
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32); err == nil {
+		result.retryAfter = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	return result
+}

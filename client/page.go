@@ -1,0 +1,103 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Page is one response to a query.
+type Page struct {
+	// Lines holds each row as the JSON object that the server sent. DecodeRows decodes them.
+	Lines []json.RawMessage `json:"rows"`
+	// NextCursor is empty on the last page only. A short or empty page does not end a query.
+	NextCursor string `json:"next_cursor"`
+	// Generation is the catalog generation that the first page pinned.
+	Generation uint64 `json:"generation"`
+	// Incomplete is true if this page or an earlier one skipped a source. Gaps names those sources.
+	Incomplete bool     `json:"incomplete"`
+	Gaps       []Gap    `json:"gaps"`
+	Coverage   Coverage `json:"coverage"`
+	Stats      Stats    `json:"stats"`
+}
+
+// Gap is a time range of one group whose rows could not be read.
+type Gap struct {
+	Group  int       `json:"group"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Source string    `json:"source"`
+	Cause  string    `json:"cause"`
+}
+
+// Coverage describes what a page read.
+type Coverage struct {
+	Start          time.Time       `json:"start"`
+	End            time.Time       `json:"end"`
+	RetentionFloor time.Time       `json:"retention_floor"`
+	Groups         []int           `json:"groups"`
+	Sources        []CoveredSource `json:"sources"`
+}
+
+// CoveredSource is a source that a page read.
+type CoveredSource struct {
+	Group int        `json:"group"`
+	Kind  SourceKind `json:"kind"`
+	ID    uint64     `json:"id"`
+	Start time.Time  `json:"start"`
+	End   time.Time  `json:"end"`
+}
+
+// Stats counts the work done for a page.
+type Stats struct {
+	RowsScanned   int64 `json:"rows_scanned"`
+	BlocksScanned int64 `json:"blocks_scanned"`
+	BlocksSkipped int64 `json:"blocks_skipped"`
+	BytesRead     int64 `json:"bytes_read"`
+}
+
+// DecodeRows decodes Lines.
+func (p *Page) DecodeRows() ([]Row, error) {
+	rows := make([]Row, len(p.Lines))
+	for index, line := range p.Lines {
+		if err := rows[index].UnmarshalJSON(line); err != nil {
+			return nil, fmt.Errorf("page row at index %d: %w", index, err)
+		}
+	}
+	return rows, nil
+}
+
+func parsePage(body []byte) (*Page, error) {
+	lines, envelope := splitRowLines(body)
+	page := new(Page)
+	if err := json.Unmarshal(envelope, page); err != nil {
+		return nil, fmt.Errorf("decode page: %w", err)
+	}
+	if page.Lines == nil { // Any other JSON object would pass for an empty result.
+		return nil, fmt.Errorf("response %.80q is not a page: it has no rows array", body)
+	}
+	if lines != nil {
+		page.Lines = lines
+	}
+	return page, nil
+}
+
+// splitRowLines slices the rows out of a page without parsing them, and returns the page with an empty rows array.
+// It relies on the server's layout: rows first, one per line. For any other layout it returns nil and body.
+func splitRowLines(body []byte) (lines []json.RawMessage, envelope []byte) {
+	const prefix = `{"rows":[`
+	rest, ok := bytes.CutPrefix(body, []byte(prefix+"\n"))
+	for ok {
+		if bytes.HasPrefix(rest, []byte("]")) {
+			return lines, append([]byte(prefix), rest...)
+		}
+		var line []byte
+		line, rest, _ = bytes.Cut(rest, []byte("\n"))
+		line = bytes.TrimSuffix(line, []byte(","))
+		ok = bytes.HasPrefix(line, []byte("{")) && bytes.HasSuffix(line, []byte("}"))
+		lines = append(lines, slices.Clip(line))
+	}
+	return nil, body
+}

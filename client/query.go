@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// Order is the direction in which a query returns row keys.
+type Order string
+
+// Values of Query.Order.
+const (
+	Ascending  Order = "asc"
+	Descending Order = "desc"
+)
+
+// Bounds on the rows of one page.
+const (
+	DefaultLimit = 1000
+	MaxLimit     = 10000
+)
+
+// ErrIncomplete is the last value of Rows if Query.AllowIncomplete let the query skip an unreadable source.
+var ErrIncomplete = errors.New("result is incomplete")
+
+// Query selects rows. The zero value selects every retained row, oldest first.
+type Query struct {
+	// Query is a filter in the query language.
+	Query  string `json:"query,omitzero"`
+	Groups []int  `json:"groups,omitempty"`
+	// Start and End bound row times to [Start, End).
+	Start time.Time `json:"start,omitzero"`
+	End   time.Time `json:"end,omitzero"`
+	Order Order     `json:"order,omitzero"`
+	// Limit bounds the rows of each page; 0 means DefaultLimit.
+	Limit int `json:"limit,omitzero"`
+	// AllowIncomplete reports an unreadable source in Page.Gaps instead of failing.
+	AllowIncomplete bool `json:"allow_incomplete,omitzero"`
+	// MaxRows makes Pages and Rows stop after this many rows in total; 0 means no bound.
+	MaxRows int `json:"-"`
+}
+
+// Query takes a snapshot and returns its first page.
+func (c *Client) Query(ctx context.Context, query Query) (*Page, error) {
+	return c.requestPage(ctx, query)
+}
+
+// Continue returns the page at cursor, which is a Page.NextCursor from any node. A limit of 0 means DefaultLimit.
+func (c *Client) Continue(ctx context.Context, cursor string, limit int) (*Page, error) {
+	if cursor == "" {
+		return nil, errors.New("cursor is empty: the query has no further page")
+	}
+	return c.requestPage(ctx, struct {
+		Cursor string `json:"cursor"`
+		Limit  int    `json:"limit,omitzero"`
+	}{cursor, limit})
+}
+
+func (c *Client) requestPage(ctx context.Context, parameters any) (*Page, error) {
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return nil, err
+	}
+	body, err = c.send(ctx, request{http.MethodPost, "/api/v1/query", http.Header{"Content-Type": {"application/json"}}, body})
+	if err != nil {
+		return nil, err
+	}
+	return parsePage(body)
+}
+
+// Pages yields the pages of one snapshot, each requested on demand. An error is the last value.
+func (c *Client) Pages(ctx context.Context, query Query) iter.Seq2[*Page, error] {
+	return func(yield func(*Page, error) bool) {
+		rowCount := 0
+		getLimit := func() int {
+			if query.MaxRows <= 0 {
+				return query.Limit
+			}
+			return min(cmp.Or(query.Limit, DefaultLimit), query.MaxRows-rowCount)
+		}
+		firstQuery := query
+		firstQuery.Limit = getLimit()
+		page, err := c.Query(ctx, firstQuery)
+		for err == nil {
+			cursor := page.NextCursor
+			rowCount += len(page.Lines)
+			if !yield(page, nil) || cursor == "" || query.MaxRows > 0 && rowCount >= query.MaxRows {
+				return
+			}
+			page, err = c.Continue(ctx, cursor, getLimit())
+		}
+		yield(nil, err)
+	}
+}
+
+// Rows yields the decoded rows of one snapshot. An error is the last value.
+func (c *Client) Rows(ctx context.Context, query Query) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		isIncomplete := false
+		for page, err := range c.Pages(ctx, query) {
+			var rows []Row
+			if err == nil {
+				rows, err = page.DecodeRows()
+			}
+			if err != nil {
+				yield(Row{}, err)
+				return
+			}
+			isIncomplete = isIncomplete || page.Incomplete
+			for _, row := range rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+		}
+		if isIncomplete {
+			yield(Row{}, ErrIncomplete)
+		}
+	}
+}
