@@ -1,0 +1,154 @@
+package filter
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// order is a set of outcomes of comparing a value with an operand. The empty set means that they are unordered.
+type order uint8
+
+const (
+	orderLess order = 1 << iota
+	orderEqual
+	orderGreater
+)
+
+// maxNumericStringLength keeps a numeric string within the stack buffer of a conversion to string.
+const maxNumericStringLength = 32
+
+var decimalPattern = regexp.MustCompile(`^[-+]?(\d{1,400}\.?\d{0,400}|\.\d{1,400})([eE][-+]?\d{1,3})?$`)
+
+// integer is high×2^64 + low, which covers both int64 and uint64.
+type integer struct {
+	high int64
+	low  uint64
+}
+
+func newInteger(signed int64) integer { return integer{signed >> 63, uint64(signed)} }
+
+func (i integer) getMagnitude() uint64 {
+	if i.high < 0 {
+		return -i.low
+	}
+	return i.low
+}
+
+// number is a numeric operand. Floats are compared with the nearest float64, and integers with the exact value.
+type number struct {
+	float       float64
+	floor       integer // clamped to just outside the 64-bit ranges
+	hasFraction bool
+}
+
+// parseNumber reads a decimal number, a duration as nanoseconds, or the text of a non-finite float.
+func parseNumber(text string) (number, bool) {
+	switch text {
+	case "NaN":
+		return number{float: math.NaN(), floor: integer{high: 1}, hasFraction: true}, true
+	case "Infinity":
+		return number{float: math.Inf(1), floor: integer{high: 1}, hasFraction: true}, true
+	case "-Infinity":
+		return number{float: math.Inf(-1), floor: integer{high: -2}, hasFraction: true}, true
+	}
+	if !decimalPattern.MatchString(text) {
+		duration, err := time.ParseDuration(text)
+		return number{float: float64(duration), floor: newInteger(int64(duration))}, err == nil
+	}
+	float, err := strconv.ParseFloat(text, 64)
+	exact, ok := new(big.Rat).SetString(text)
+	if err != nil || !ok {
+		return number{}, false
+	}
+	parsed := number{float: float, hasFraction: !exact.IsInt()}
+	switch floor := new(big.Int).Div(exact.Num(), exact.Denom()); {
+	case floor.IsInt64():
+		parsed.floor = newInteger(floor.Int64())
+	case floor.IsUint64():
+		parsed.floor.low = floor.Uint64()
+	default:
+		parsed.floor.high = 2 * int64(floor.Sign())
+	}
+	return parsed, true
+}
+
+// compareValue returns the order of value relative to n.
+func (n *number) compareValue(value row.Value) order {
+	switch value.Kind {
+	case row.KindInt:
+		return n.compareInteger(newInteger(value.Int()))
+	case row.KindUint:
+		return n.compareInteger(integer{low: value.Uint()})
+	case row.KindFloat:
+		return n.compareFloat(value.Float())
+	case row.KindString:
+		return n.compareString(value.Data)
+	default:
+		return 0
+	}
+}
+
+func (n *number) compareInteger(value integer) order {
+	switch sign := cmp.Or(cmp.Compare(value.high, n.floor.high), cmp.Compare(value.low, n.floor.low)); {
+	case sign > 0:
+		return orderGreater
+	case sign < 0 || n.hasFraction:
+		return orderLess
+	}
+	return orderEqual
+}
+
+func (n *number) compareFloat(value float64) order {
+	switch {
+	case value < n.float:
+		return orderLess
+	case value > n.float:
+		return orderGreater
+	case value == n.float || math.IsNaN(value) && math.IsNaN(n.float):
+		return orderEqual
+	}
+	return 0
+}
+
+// compareString compares text of the form -?DIGITS[.DIGITS] as a number. Other text is unordered.
+func (n *number) compareString(text []byte) order {
+	if len(text) > maxNumericStringLength {
+		return 0
+	}
+	var magnitude uint64
+	hasDigit, hasPoint, isExact := false, false, true
+	for index, character := range text {
+		switch digit := uint64(character - '0'); {
+		case digit <= 9:
+			isExact = isExact && magnitude <= (math.MaxUint64-digit)/10
+			magnitude, hasDigit = magnitude*10+digit, true
+		case character == '.' && hasDigit && !hasPoint:
+			hasDigit, hasPoint = false, true
+		case character != '-' || index > 0:
+			return 0
+		}
+	}
+	switch {
+	case !hasDigit:
+		return 0
+	case hasPoint || !isExact:
+		value, _ := strconv.ParseFloat(string(text), 64) // The syntax is valid, and 32 digits cannot overflow.
+		return n.compareFloat(value)
+	case text[0] == '-' && magnitude != 0:
+		return n.compareInteger(integer{-1, -magnitude})
+	}
+	return n.compareInteger(integer{low: magnitude})
+}
+
+// mayCompare returns false only if no value in [low, high] has one of the accepted orders. Rounding to float64 keeps
+// order but can create ties, so a tie may match. So may a NaN operand or bound.
+func (n *number) mayCompare(accepted order, low, high float64) bool {
+	isAbove, isBelow := low > n.float, high < n.float
+	return (!isAbove || accepted&orderGreater != 0) && (!isBelow || accepted&orderLess != 0)
+}

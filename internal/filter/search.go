@@ -1,0 +1,82 @@
+package filter
+
+import (
+	"bytes"
+	"encoding/hex"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// search is the word, substring and regex forms, which look inside the text of a value.
+type search struct {
+	matcher   textMatcher
+	idMatcher textMatcher // for the lower-case hexadecimal text of an ID, ignoring the case of the operand
+	literal   []byte      // in every matching text
+	fragment  []byte      // in every matching text if case is ignored
+	tokens    []uint64    // of every matching text
+	isWord    bool        // fragment is bounded by non-word characters
+}
+
+func (s *search) Matches(value row.Value) bool {
+	switch value.Kind {
+	case row.KindString, row.KindBytes:
+		return s.matcher.matchesText(value.Data)
+	case row.KindArray, row.KindMap:
+		return matchesAnyElement(s, value)
+	case row.KindID:
+		return matchesFormatted(s.idMatcher, value)
+	default:
+		return value.Kind != row.KindNull && matchesFormatted(s.matcher, value)
+	}
+}
+
+func (s *search) GetRequiredLiteral() []byte { return s.literal }
+
+func (s *search) MayMatchNumbers(_, _ float64) bool { return mayContain(row.KindFloat, s.fragment) }
+
+func (s *search) getScalarTokens(kind row.Kind) ([]uint64, bool) {
+	switch {
+	case isText(kind):
+		return s.tokens, true
+	case !mayContain(kind, s.fragment):
+		return nil, false
+	case s.isWord && kind == row.KindID:
+		id, err := hex.DecodeString(string(s.fragment))
+		return []uint64{hashID(id)}, err == nil
+	case s.isWord && (kind == row.KindInt || kind == row.KindUint):
+		magnitude, err := strconv.ParseUint(string(bytes.TrimPrefix(s.fragment, []byte("-"))), 10, 64)
+		return []uint64{hashMagnitude(magnitude)}, err == nil
+	}
+	return nil, true
+}
+
+// substring matches text that contains it.
+type substring []byte
+
+func (s substring) matchesText(text []byte) bool { return bytes.Contains(text, s) }
+
+func newSubstringSearch(operand string) *search {
+	literal := row.RestoreInvalidBytes([]byte(operand))
+	s := &search{matcher: substring(literal), idMatcher: substring(bytes.ToLower(literal)), fragment: literal}
+	if len(literal) > 0 {
+		s.literal = literal
+	}
+	if utf8.Valid(literal) { // Otherwise it can match inside a character, which is no word boundary.
+		s.tokens = appendWholeWordTokens(nil, literal, false, false)
+	}
+	return s
+}
+
+// appendWholeWordTokens appends the tokens of the words that are whole in every text that contains fragment. The
+// first and last word can continue outside of fragment, unless that end is known to be a word boundary.
+func appendWholeWordTokens(dst []uint64, fragment []byte, startsAtBoundary, endsAtBoundary bool) []uint64 {
+	if !startsAtBoundary {
+		fragment = bytes.TrimLeftFunc(fragment, isWordRune)
+	}
+	if !endsAtBoundary {
+		fragment = bytes.TrimRightFunc(fragment, isWordRune)
+	}
+	return appendWordTokens(dst, fragment)
+}

@@ -1,0 +1,107 @@
+package row
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"unicode/utf8"
+)
+
+// JSON text is Unicode, so a byte B that is not part of valid UTF-8 is written as the private-use character
+// byteEscapeBase+B. A stored character in that range is written as its four escaped bytes, which makes the mapping
+// reversible. Unlike a lone surrogate, this form survives every JSON parser; see journal/row-json.md.
+const (
+	byteEscapeBase     = 0x10FE00
+	byteEscapeLeadByte = 0xF4 // the first UTF-8 byte of every byte escape
+)
+
+const (
+	lowBits  = 0x0101010101010101
+	highBits = 0x8080808080808080
+)
+
+func isByteEscape(character rune) bool {
+	return character >= byteEscapeBase+utf8.RuneSelf && character <= byteEscapeBase+0xFF
+}
+
+// RestoreInvalidBytes replaces each byte escape in text, the content of a JSON string, with its byte. It works in place.
+func RestoreInvalidBytes(text []byte) []byte {
+	start := bytes.IndexByte(text, byteEscapeLeadByte)
+	if start < 0 {
+		return text
+	}
+	restored := text[:start]
+	for rest := text[start:]; len(rest) > 0; {
+		character, size := utf8.DecodeRune(rest)
+		if isByteEscape(character) {
+			restored = append(restored, byte(character-byteEscapeBase))
+		} else {
+			restored = append(restored, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	return restored
+}
+
+// findSpecialBytes returns a mask whose lowest set bit is in the first byte of chunk that is a control character, a
+// quote, a backslash or not ASCII.
+func findSpecialBytes(chunk uint64) uint64 {
+	// XOR with 0x02 maps the quote (0x22) to 0x20 and keeps the control characters below it.
+	return (chunk | (chunk ^ lowBits*0x02 - lowBits*0x21) | (chunk ^ lowBits*'\\' - lowBits)) & highBits
+}
+
+// CountPlainJSONBytes returns the length of the prefix of text that is printable ASCII without quotes or backslashes.
+func CountPlainJSONBytes(text []byte) int {
+	length := len(text)
+	if length < 8 {
+		for index, character := range text {
+			if character < ' ' || character >= utf8.RuneSelf || character == '"' || character == '\\' {
+				return index
+			}
+		}
+		return length
+	}
+	for rest := text; len(rest) > 8; rest = rest[8:] {
+		if mask := findSpecialBytes(binary.LittleEndian.Uint64(rest)); mask != 0 {
+			return length - len(rest) + bits.TrailingZeros64(mask)/8
+		}
+	}
+	return length - 8 + bits.TrailingZeros64(findSpecialBytes(binary.LittleEndian.Uint64(text[length-8:])))/8
+}
+
+func appendStringJSON(dst, text []byte) []byte {
+	return append(appendEscapedText(append(dst, '"'), text), '"')
+}
+
+// appendEscapedText appends the content of the JSON string for text.
+func appendEscapedText(dst, text []byte) []byte {
+	copied := 0
+	for index := CountPlainJSONBytes(text); index < len(text); {
+		character, size := utf8.DecodeRune(text[index:])
+		if size == 1 || isByteEscape(character) {
+			dst = appendEscapedByte(append(dst, text[copied:index]...), text[index])
+			size, copied = 1, index+1
+		}
+		if index += size; index < len(text) && text[index] < utf8.RuneSelf {
+			index += CountPlainJSONBytes(text[index:])
+		}
+	}
+	return append(dst, text[copied:]...)
+}
+
+func appendEscapedByte(dst []byte, character byte) []byte {
+	const hexDigits = "0123456789abcdef"
+	switch {
+	case character == '"' || character == '\\':
+		return append(dst, '\\', character)
+	case character == '\n':
+		return append(dst, '\\', 'n')
+	case character == '\r':
+		return append(dst, '\\', 'r')
+	case character == '\t':
+		return append(dst, '\\', 't')
+	case character < ' ':
+		return append(dst, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xF])
+	}
+	return utf8.AppendRune(dst, byteEscapeBase+rune(character))
+}
