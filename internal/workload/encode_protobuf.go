@@ -68,6 +68,15 @@ func appendMetric(dst []byte, row *Row) []byte {
 func appendKeyValues(dst []byte, field byte, attributes []Attribute) []byte {
 	for index := range attributes {
 		attribute := &attributes[index]
+		if keyLength, textLength := len(attribute.Key), len(attribute.Text); textLength > 0 && keyLength+textLength+6 < 128 {
+			// The common case: a string value, and one byte for each length.
+			const bytesType = byte(protowire.BytesType)
+			dst = append(dst, field<<3|bytesType, byte(keyLength+textLength+6), 1<<3|bytesType, byte(keyLength))
+			dst = append(dst, attribute.Key...)
+			dst = append(dst, 2<<3|bytesType, byte(textLength+2), 1<<3|bytesType, byte(textLength))
+			dst = append(dst, attribute.Text...)
+			continue
+		}
 		valueSize := getBytesFieldSize(len(attribute.Text))
 		if attribute.Text == nil {
 			valueSize = 1 + protowire.SizeVarint(uint64(attribute.Integer))

@@ -1,6 +1,9 @@
 package workload
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // GroupAttribute is the resource attribute that selects a row's group.
 const GroupAttribute = "tollway.group"
@@ -34,7 +37,10 @@ func (l *AttributeList) keepText(buffer []byte) []byte {
 }
 
 func (l *AttributeList) addAttribute(key string, text []byte, integer int64) {
-	l.Attributes = append(l.Attributes, Attribute{key, text, integer})
+	// Assigning the fields one by one avoids a store-forwarding stall on a temporary Attribute.
+	l.Attributes = slices.Grow(l.Attributes, 1)[:len(l.Attributes)+1]
+	attribute := &l.Attributes[len(l.Attributes)-1]
+	attribute.Key, attribute.Text, attribute.Integer = key, text, integer
 }
 
 func (l *AttributeList) addTemplates(templates []attributeTemplate, r *random) {

@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// AuditReport describes the final pass through all rows.
+type AuditReport struct {
+	RowCount int64   `json:"row_count"`
+	Seconds  float64 `json:"seconds"`
+	// Error is empty if the audit read everything.
+	Error string `json:"error,omitempty"`
+}
+
+// runAudit pages through all groups from the oldest row of the run, in time slices and in both orders.
+func (r *runner) runAudit(ctx context.Context) *AuditReport {
+	const maxConcurrency = 8
+	start := time.Now()
+	var rowCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(maxConcurrency, 2*cap(r.checkSlots)))
+	bounds := r.getAuditBounds()
+	for index := range len(bounds) - 1 {
+		query := workload.NewFullQuery()
+		query.Start, query.End, query.Descending = bounds[index], bounds[index+1], index%2 == 1
+		group.Go(func() error { return r.auditSlice(ctx, uint64(index), query, &rowCount) })
+	}
+	report := new(AuditReport)
+	if err := group.Wait(); err != nil {
+		report.Error = err.Error()
+	}
+	report.RowCount, report.Seconds = rowCount.Load(), time.Since(start).Seconds()
+	return report
+}
+
+// getAuditBounds returns increasing times that divide the rows of the run into similar slices.
+func (r *runner) getAuditBounds() []int64 {
+	const rowsPerSlice = 200_000
+	requestCount := int(r.checker.GetRequestCount())
+	requestsPerSlice := max(1, min(requestCount/2, int(rowsPerSlice/r.generator.GetMeanRequestRows())))
+	bounds := []int64{r.checker.GetOldestRowTime(), workload.NoEnd}
+	for number := requestsPerSlice; number < requestCount; number += requestsPerSlice {
+		if request := r.checker.GetRequest(uint32(number)); request != nil {
+			bounds = append(bounds, request.GetRegularTime(0))
+		}
+	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds)
+}
+
+// auditSlice reads query to its end. It starts again if retention overtakes it.
+func (r *runner) auditSlice(ctx context.Context, number uint64, query workload.Query, rowCount *atomic.Int64) error {
+	const maxRestartCount = 3
+	for restartCount := 0; ; restartCount++ {
+		// The margin keeps the start of the range retained while the slice is read.
+		margin := r.options.Retention / 20 << restartCount
+		query.Start = max(query.Start, r.checker.GetRetentionFloor(time.Now().Add(min(margin, r.options.AuditTimeout<<restartCount))))
+		if query.Start >= query.End {
+			return nil
+		}
+		p := r.newPager(r.newRandom(streamAudit, number), query)
+		err := p.readToEnd(ctx)
+		if !errors.Is(err, errGone) || restartCount == maxRestartCount {
+			rowCount.Add(int64(p.rowCount))
+			return err
+		}
+	}
+}
+
+// readToEnd retries each page until it arrives or AuditTimeout passes.
+func (p *pager) readToEnd(ctx context.Context) error {
+	for !p.isFinished {
+		if err := p.fetchAuditPage(ctx); err != nil {
+			return err
+		}
+		p.repeatCursor(ctx)
+		if p.random.Float64() < otherNodeShare {
+			p.node = p.client.drawRetryNode(p.random, p.node)
+		}
+	}
+	return nil
+}
+
+func (p *pager) fetchAuditPage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, p.options.AuditTimeout)
+	defer cancel()
+	for failureCount := 1; ; failureCount++ {
+		if !p.client.isHealthy(p.options.Addresses[p.node]) {
+			p.node = p.client.drawRetryNode(p.random, p.node)
+		}
+		err := p.fetchPage(ctx, ClassAudit, time.Now())
+		if err == nil || errors.Is(err, errGone) {
+			return err
+		}
+		if !sleepUntil(ctx, time.Now().Add(getRetryDelay(failureCount))) {
+			return fmt.Errorf("no page within --audit-timeout=%s: %w", p.options.AuditTimeout, err)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+// Package bench puts an open-loop load on a cluster through its public API, measures latency, and
+// checks every answer with package history.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/history"
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// Run performs a run and writes its report to output. It fails if the run was interrupted, and in the
+// cases of Report.GetError.
+func Run(ctx context.Context, options Options, output io.Writer) error {
+	report, err := Measure(ctx, options)
+	if report == nil {
+		return err
+	}
+	if options.Format == "json" {
+		return cmp.Or(report.WriteJSON(output), report.GetError(), err)
+	}
+	return cmp.Or(report.WriteText(output, options.Intervals), report.GetError(), err)
+}
+
+// Measure performs a run. Its error is about the options or ctx; the cluster's faults are in the report.
+// If ctx ends, the report covers the run until then.
+func Measure(ctx context.Context, options Options) (*Report, error) {
+	if err := options.checkValues(); err != nil {
+		return nil, err
+	}
+	r := newRunner(options)
+	defer r.client.closeConnections()
+	report := &Report{Seed: r.options.Seed, Mix: options.Mix, NodeCount: len(options.Addresses)}
+
+	r.beginPhase(PhaseBackfill)
+	r.runBackfill(ctx)
+	report.BackfilledRowCount = r.acknowledgedRowCount.Swap(0)
+
+	r.beginPhase(PhaseLoad)
+	stopSampling := r.startSampling(ctx)
+	r.runLoad(ctx)
+	report.LoadSeconds = min(time.Since(r.phaseStart), options.Duration).Seconds()
+	report.AcknowledgedRowCount = r.acknowledgedRowCount.Load()
+	report.ServerSamples = stopSampling()
+
+	r.beginPhase(PhaseAudit)
+	r.resumeCursors(ctx)
+	if !options.SkipAudit {
+		report.Audit = r.runAudit(ctx)
+	}
+	report.Classes, report.Failures = r.recorder.getClassReports(), r.recorder.getFailures()
+	report.Checks = r.checker.GetSummary()
+	report.deriveRates()
+	return report, ctx.Err()
+}
+
+// runner is the state of one run.
+type runner struct {
+	options   Options
+	generator *workload.Generator
+	checker   *history.Checker
+	client    *client
+	recorder  *recorder
+	// checkSlots limits concurrent page checks to half of the cores, so that they do not delay timed requests.
+	checkSlots chan struct{}
+
+	// phaseStart changes only while no operation is running.
+	phaseStart           time.Time
+	requestCount         atomic.Uint32
+	acknowledgedRowCount atomic.Int64
+
+	resumableMutex sync.Mutex
+	resumable      []*pager
+}
+
+func newRunner(options Options) *runner {
+	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1<<32))
+	generator := workload.New(workload.Config{
+		Seed: options.Seed, Run: 1 + rand.Uint32N(workload.MaxRun), Mix: options.Mix, GroupCount: options.GroupCount,
+		MinRequestRows: options.MinRequestRows, MaxRequestRows: options.MaxRequestRows,
+		MaxLateness: min(72*time.Hour, options.Retention/2),
+	})
+	checker := history.NewChecker(history.Config{Generator: generator, Retention: options.Retention, ClockSkew: options.ClockSkew})
+	return &runner{
+		options: options, generator: generator, checker: checker, client: newClient(&options, checker), recorder: newRecorder(),
+		checkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
+}
+
+func (r *runner) beginPhase(phase Phase) {
+	if r.options.BeforePhase != nil {
+		r.options.BeforePhase(phase)
+	}
+	r.phaseStart = time.Now()
+}
+
+// Streams keep the random choices of different kinds of operation independent.
+const (
+	streamSchedule = iota
+	streamAppend
+	streamQuery
+	streamAbandonedCursor
+	streamAudit
+)
+
+func (r *runner) newRandom(stream, number uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(r.options.Seed, (number<<3|stream)*0x9e3779b97f4a7c15))
+}
+
+// runLoad starts operations for the duration of the load, then gives those in progress one timeout to finish.
+func (r *runner) runLoad(ctx context.Context) {
+	end := r.phaseStart.Add(r.options.Duration)
+	ctx, cancel := context.WithDeadline(ctx, end.Add(r.options.Timeout))
+	defer cancel()
+	var operations sync.WaitGroup
+	defer operations.Wait()
+
+	// dispatch starts the operations of a Poisson process, whether or not earlier ones have finished.
+	dispatch := func(stream uint64, rate float64, operate func(number uint64, scheduled time.Time)) {
+		random, scheduled := r.newRandom(streamSchedule, stream), r.phaseStart
+		for number := uint64(0); rate > 0; number++ {
+			scheduled = scheduled.Add(time.Duration(min(random.ExpFloat64()/rate*float64(time.Second), float64(r.options.Duration))))
+			if !scheduled.Before(end) || !sleepUntil(ctx, scheduled.Add(-preparationTime)) {
+				return
+			}
+			operationTime := scheduled
+			operations.Go(func() { operate(number, operationTime) })
+		}
+	}
+	rowRate, queryRate := r.options.getRates()
+	if r.options.ClosedLoop == 0 {
+		firstNumber := r.requestCount.Load()
+		operations.Go(func() {
+			dispatch(streamAppend, rowRate/r.generator.GetMeanRequestRows(), func(number uint64, scheduled time.Time) {
+				r.runAppend(ctx, ClassAppend, r.generator.GetRequest(firstNumber+uint32(number), scheduled), scheduled)
+			})
+		})
+	}
+	for range r.options.ClosedLoop {
+		operations.Go(func() {
+			for ctx.Err() == nil && time.Now().Before(end) {
+				r.runClosedLoopAppend(ctx, ClassAppend, r.generator.GetRequest(r.requestCount.Add(1)-1, time.Now()))
+			}
+		})
+	}
+	operations.Go(func() {
+		dispatch(streamQuery, queryRate, func(number uint64, scheduled time.Time) { r.runQuery(ctx, number, scheduled, end) })
+	})
+	for number := range r.options.AbandonedCursors {
+		scheduled := r.phaseStart.Add(r.options.Duration / time.Duration(r.options.AbandonedCursors+1) * time.Duration(number+1))
+		if sleepUntil(ctx, scheduled) {
+			operations.Go(func() { r.abandonCursor(ctx, number, scheduled) })
+		}
+	}
+	sleepUntil(ctx, end)
+}
+
+// preparationTime is how long before its scheduled time an operation starts, so that generating its
+// request is not part of its latency.
+const preparationTime = 5 * time.Millisecond
+
+// sleepUntil reports whether ctx is still live at wakeTime.
+func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
+	if delay := time.Until(wakeTime); delay > 0 {
+		timer := time.NewTimer(delay)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// getRetryDelay returns the pause after the given number of consecutive failures, at least 1.
+func getRetryDelay(failureCount int) time.Duration {
+	return 50 * time.Millisecond << min(failureCount-1, 5)
+}

@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/history"
+)
+
+// ServerSample is the state of the nodes whose /metrics answered at one time.
+type ServerSample struct {
+	// Seconds is the time since the start of the load, and CPUSeconds the CPU time of all nodes since then.
+	Seconds              float64 `json:"seconds"`
+	CPUSeconds           float64 `json:"cpu_seconds"`
+	NodeCount            int     `json:"node_count"`
+	ResidentBytes        float64 `json:"resident_bytes"`
+	MaxNodeResidentBytes float64 `json:"max_node_resident_bytes"`
+	JournalBytes         float64 `json:"journal_bytes"`
+	SegmentBytes         float64 `json:"segment_bytes"`
+	BuildBacklog         float64 `json:"build_backlog"`
+}
+
+// sampler turns the nodes' metrics into samples.
+type sampler struct {
+	*runner
+	samples    []ServerSample
+	cpuSeconds float64
+	// lastCPUSeconds holds each node's latest counter, by node index.
+	lastCPUSeconds map[int]float64
+}
+
+// startSampling takes a sample, moves the start of the phase after it, and takes more until stop is called.
+func (r *runner) startSampling(ctx context.Context) (stop func() []ServerSample) {
+	if r.options.MetricsInterval <= 0 {
+		return func() []ServerSample { return nil }
+	}
+	s := &sampler{runner: r, lastCPUSeconds: map[int]float64{}}
+	s.takeSample(ctx)
+	s.samples[0].Seconds, r.phaseStart = 0, time.Now()
+	sleepContext, cancel := context.WithCancel(ctx)
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for next := r.phaseStart.Add(r.options.MetricsInterval); sleepUntil(sleepContext, next); next = next.Add(r.options.MetricsInterval) {
+			s.takeSample(ctx)
+		}
+	})
+	return func() []ServerSample {
+		cancel()
+		loop.Wait()
+		s.takeSample(ctx)
+		return s.samples
+	}
+}
+
+func (s *sampler) takeSample(ctx context.Context) {
+	const maxScrapeTime = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, maxScrapeTime)
+	defer cancel()
+	sample := ServerSample{Seconds: time.Since(s.phaseStart).Seconds()}
+	nodeMetrics := make([]map[string]float64, len(s.client.queryEndpoints))
+	var scrapes sync.WaitGroup
+	for node := range nodeMetrics {
+		scrapes.Go(func() {
+			s.client.sendCall(ctx, call{endpoint: &s.client.queryEndpoints[node], path: "/metrics"}, func(response *history.Response) {
+				nodeMetrics[node] = parseMetrics(response.Body)
+			})
+		})
+	}
+	scrapes.Wait()
+	for node, metrics := range nodeMetrics {
+		cpuSeconds, hasAnswered := metrics["process_cpu_seconds_total"]
+		if !hasAnswered {
+			continue
+		}
+		if last, isKnown := s.lastCPUSeconds[node]; isKnown && cpuSeconds >= last {
+			s.cpuSeconds += cpuSeconds - last
+		} else if isKnown { // The node has restarted.
+			s.cpuSeconds += cpuSeconds
+		}
+		s.lastCPUSeconds[node] = cpuSeconds
+		sample.NodeCount++
+		sample.ResidentBytes += metrics["process_resident_memory_bytes"]
+		sample.MaxNodeResidentBytes = max(sample.MaxNodeResidentBytes, metrics["process_resident_memory_bytes"])
+		sample.JournalBytes += metrics["tollway_journal_bytes"]
+		sample.SegmentBytes += metrics["tollway_segment_bytes"]
+		sample.BuildBacklog += metrics["tollway_build_backlog"]
+	}
+	sample.CPUSeconds = s.cpuSeconds
+	s.samples = append(s.samples, sample)
+}
+
+// parseMetrics sums, by name, the samples of Prometheus text that has no timestamps.
+func parseMetrics(text []byte) map[string]float64 {
+	metrics := map[string]float64{}
+	for line := range bytes.Lines(text) {
+		line = bytes.TrimSpace(line)
+		nameEnd := bytes.IndexAny(line, "{ ")
+		if nameEnd <= 0 || line[0] == '#' {
+			continue
+		}
+		if value, err := strconv.ParseFloat(string(line[bytes.LastIndexByte(line, ' ')+1:]), 64); err == nil {
+			metrics[string(line[:nameEnd])] += value
+		}
+	}
+	return metrics
+}

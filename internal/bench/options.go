@@ -1,0 +1,145 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// The full reference load.
+const (
+	fullNodeCount        = 900
+	fullRowsPerSecond    = 3_000_000
+	fullQueriesPerSecond = 40_000.0 / 60
+)
+
+// Phase is a stage of a run.
+type Phase string
+
+// The phases, in order.
+const (
+	PhaseBackfill Phase = "backfill"
+	PhaseLoad     Phase = "load"
+	PhaseAudit    Phase = "audit"
+)
+
+// Options configures a run. Programs start from NewOptions, which sets the defaults of the tags.
+type Options struct {
+	Addresses     []string      `default:"http://127.0.0.1:7400" help:"HTTP addresses of the nodes."`
+	GRPCAddresses []string      `name:"grpc-addresses" help:"gRPC addresses of the same nodes, for --encoding=grpc."`
+	Token         string        `env:"TOLLWAY_TOKEN" help:"Bearer token."`
+	GroupCount    int           `name:"groups" default:"24" help:"Number of groups of the cluster."`
+	Retention     time.Duration `default:"336h" help:"Retention of the cluster."`
+	ClockSkew     time.Duration `default:"2s" help:"How far the cluster's clocks may be ahead of this machine's."`
+
+	Duration         time.Duration `default:"30s" help:"Duration of the load."`
+	Scale            float64       `help:"Share of the full load of 3M rows/s and 40,000 queries/min (default: 1/900 per address)."`
+	RowsPerSecond    *float64      `help:"Row rate, instead of that of --scale; 0 for no appends."`
+	QueriesPerSecond *float64      `help:"Rate of new queries, instead of that of --scale; 0 for no queries."`
+	ClosedLoop       int           `placeholder:"CONNECTIONS" help:"Append as fast as this many connections can, instead of at a fixed rate."`
+	Mix              workload.Mix  `default:"reference" enum:"reference,incident,logs" help:"One of ${enum}. incident triples the row rate and quintuples the query rate."`
+	Seed             uint64        `help:"Seed of rows, queries and schedule (default: random)."`
+	NodeSkew         float64       `default:"0.5" help:"Zipf exponent of the choice of a node; 0 is uniform."`
+
+	Encoding       workload.Encoding `default:"protobuf" enum:"protobuf,json,grpc,jsonl" help:"Format of appends: one of ${enum}."`
+	MinRequestRows int               `default:"10" help:"Rows in the smallest append."`
+	MaxRequestRows int               `default:"1000" help:"Rows in the largest append, at most 1000."`
+	KeyedShare     float64           `default:"0.1" help:"Share of appends with an Idempotency-Key. Only they are retried."`
+	BackfillRows   int               `help:"Rows to append before the load, as fast as possible."`
+	BackfillSpan   time.Duration     `default:"1h" help:"Past time over which the backfilled rows are spread."`
+
+	PageLimit        int     `default:"1000" help:"Rows in a page."`
+	PauseScale       float64 `default:"1" help:"Multiplier of the pauses between pages."`
+	IncompleteShare  float64 `default:"0.1" help:"Share of queries with allow_incomplete."`
+	RepeatShare      float64 `default:"0.05" help:"Share of cursors and of keyed appends that are sent again after they succeeded."`
+	AbandonedCursors int     `help:"Extra cursors to open during the load and abandon. Up to 100 are resumed after it."`
+
+	Timeout      time.Duration `default:"30s" help:"Timeout of one HTTP request."`
+	MaxAttempts  int           `default:"8" help:"Attempts of a continuation or a keyed append."`
+	SkipAudit    bool          `help:"Do not page through all rows at the end."`
+	AuditTimeout time.Duration `default:"1m" help:"How long the audit may go without a page."`
+
+	MetricsInterval time.Duration `default:"5s" help:"Period of reading /metrics; 0 disables it."`
+	Format          string        `default:"text" enum:"text,json" help:"Format of the report: one of ${enum}."`
+	Intervals       bool          `help:"Add each 10 s interval to the text report."`
+
+	// Transport, unless nil, carries all requests instead of TCP connections.
+	Transport http.RoundTripper `kong:"-"`
+	// IsHealthy, unless nil, is called concurrently with an element of Addresses, before and after each
+	// request. If either call returns false, the request's latency or failure is left out of the
+	// statistics. Unhealthy nodes still get their share of the load, and their answers are checked.
+	IsHealthy func(address string) bool `kong:"-"`
+	// BeforePhase, unless nil, is called before each phase, which waits for it to return.
+	BeforePhase func(Phase) `kong:"-"`
+}
+
+// NewOptions returns the default options for a cluster at addresses.
+func NewOptions(addresses ...string) Options {
+	var options Options
+	if err := kong.ApplyDefaults(&options); err != nil {
+		panic(fmt.Sprintf("invalid tag in bench.Options: %v", err))
+	}
+	options.Addresses = addresses
+	return options
+}
+
+// getRates returns the rates of rows and of new queries, per second.
+func (o *Options) getRates() (rowRate, queryRate float64) {
+	scale := o.Scale
+	if scale == 0 {
+		scale = float64(len(o.Addresses)) / fullNodeCount
+	}
+	rowRate, queryRate = scale*fullRowsPerSecond, scale*fullQueriesPerSecond
+	if o.RowsPerSecond != nil {
+		rowRate = *o.RowsPerSecond
+	}
+	if o.QueriesPerSecond != nil {
+		queryRate = *o.QueriesPerSecond
+	}
+	rowFactor, queryFactor := o.Mix.GetRateFactors()
+	return rowRate * rowFactor, queryRate * queryFactor
+}
+
+func (o *Options) checkValues() error {
+	const maxRate, maxGroupCount, maxPageLimit = 1e9, 4096, 10_000
+	rowRate, queryRate := o.getRates()
+	var problems []error
+	if len(o.Addresses) == 0 {
+		problems = append(problems, errors.New("--addresses is empty"))
+	}
+	if o.Encoding == workload.EncodingGRPC && len(o.GRPCAddresses) != len(o.Addresses) {
+		problems = append(problems, fmt.Errorf("--encoding=grpc needs %d --grpc-addresses, one per node, but has %d", len(o.Addresses), len(o.GRPCAddresses)))
+	}
+	const century = 100 * 365 * 24 * time.Hour
+	return errors.Join(append(problems,
+		checkRange("the row rate", rowRate, 0, maxRate),
+		checkRange("the query rate", queryRate, 0, maxRate),
+		checkRange("--groups", o.GroupCount, 1, maxGroupCount),
+		checkRange("--retention", o.Retention, time.Second, century),
+		checkRange("--duration", o.Duration, 0, century),
+		checkRange("--closed-loop", o.ClosedLoop, 0, maxInFlightPerNode),
+		checkRange("--node-skew", o.NodeSkew, 0, 10),
+		checkRange("--max-request-rows", o.MaxRequestRows, 1, workload.MaxRequestRows),
+		checkRange("--min-request-rows", o.MinRequestRows, 1, workload.MaxRequestRows),
+		checkRange("--keyed-share", o.KeyedShare, 0, 1),
+		checkRange("--backfill-span", o.BackfillSpan, 0, century),
+		checkRange("--page-limit", o.PageLimit, 1, maxPageLimit),
+		checkRange("--pause-scale", o.PauseScale, 0, 1000),
+		checkRange("--incomplete-share", o.IncompleteShare, 0, 1),
+		checkRange("--repeat-share", o.RepeatShare, 0, 1),
+		checkRange("--timeout", o.Timeout, time.Millisecond, century),
+		checkRange("--max-attempts", o.MaxAttempts, 1, 1_000_000),
+	)...)
+}
+
+func checkRange[Number int | float64 | time.Duration](name string, value, low, high Number) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected a value from %v to %v", name, value, low, high)
+}

@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tovana/tollway/internal/history"
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// Report is the result of a run.
+type Report struct {
+	Seed               uint64       `json:"seed"`
+	Mix                workload.Mix `json:"mix"`
+	NodeCount          int          `json:"node_count"`
+	BackfilledRowCount int64        `json:"backfilled_row_count"`
+
+	// The figures from here to ServerSamples cover the load phase.
+	LoadSeconds          float64 `json:"load_seconds"`
+	AcknowledgedRowCount int64   `json:"acknowledged_row_count"`
+	RowsPerSecond        float64 `json:"rows_per_second"`
+	// ServerCPUMicrosecondsPerRow divides all CPU time of the nodes, that of queries too, by the acknowledged rows.
+	ServerCPUMicrosecondsPerRow float64        `json:"server_cpu_microseconds_per_row"`
+	ServerSamples               []ServerSample `json:"server_samples"`
+
+	// Classes has only the classes that occurred.
+	Classes map[Class]ClassReport `json:"classes"`
+	// Failures holds the first failures of each class on healthy nodes.
+	Failures []Failure       `json:"failures"`
+	Audit    *AuditReport    `json:"audit"`
+	Checks   history.Summary `json:"checks"`
+}
+
+// Counts classifies operations. Each failed attempt counts as one.
+type Counts struct {
+	// Count is the number of operations on healthy nodes. It includes the next four.
+	Count           int `json:"count"`
+	RefusedCount    int `json:"refused_count"`
+	FailedCount     int `json:"failed_count"`
+	IncompleteCount int `json:"incomplete_count"`
+	GoneCount       int `json:"gone_count"`
+	// UnhealthyCount is the number of operations on unhealthy nodes, which are in no other figure.
+	UnhealthyCount int `json:"unhealthy_count"`
+}
+
+func (c *Counts) addCounts(other Counts) {
+	c.Count += other.Count
+	c.RefusedCount += other.RefusedCount
+	c.FailedCount += other.FailedCount
+	c.IncompleteCount += other.IncompleteCount
+	c.GoneCount += other.GoneCount
+	c.UnhealthyCount += other.UnhealthyCount
+}
+
+// Statistics describes a set of operations. The latencies are of those that succeeded or timed out.
+type Statistics struct {
+	Counts
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+	MaxMilliseconds float64 `json:"max_ms"`
+}
+
+// Interval describes the operations that were scheduled in the 10 s from StartSecond of their phase.
+type Interval struct {
+	StartSecond int `json:"start_second"`
+	Statistics
+}
+
+// ClassReport describes the operations of one class.
+type ClassReport struct {
+	Statistics
+	// WorstInterval is the interval with the highest p99.
+	WorstInterval Interval   `json:"worst_interval"`
+	Intervals     []Interval `json:"intervals"`
+}
+
+// Failure is a request that got no answer, or an error other than 410 or 429.
+type Failure struct {
+	Class Class `json:"class"`
+	// Seconds is the scheduled time, from the start of the phase.
+	Seconds float64 `json:"seconds"`
+	Message string  `json:"message"`
+}
+
+func (r *Report) deriveRates() {
+	if r.LoadSeconds > 0 {
+		r.RowsPerSecond = float64(r.AcknowledgedRowCount) / r.LoadSeconds
+	}
+	if len(r.ServerSamples) > 0 && r.AcknowledgedRowCount > 0 {
+		r.ServerCPUMicrosecondsPerRow = r.ServerSamples[len(r.ServerSamples)-1].CPUSeconds * 1e6 / float64(r.AcknowledgedRowCount)
+	}
+}
+
+// GetError returns an error if an answer broke a promise, the audit could not read everything, or
+// every append failed. Latency and other failures are for the caller to judge.
+func (r *Report) GetError() error {
+	var problems []error
+	if len(r.Checks.Violations) > 0 {
+		problems = append(problems, fmt.Errorf("the checker found violations %v; the first is %s", r.Checks.ViolationCounts, r.Checks.Violations[0]))
+	}
+	if r.Audit != nil && r.Audit.Error != "" {
+		problems = append(problems, fmt.Errorf("the audit did not finish: %s", r.Audit.Error))
+	}
+	if failedCount := r.Classes[ClassAppend].FailedCount + r.Classes[ClassBackfill].FailedCount; failedCount > 0 && r.AcknowledgedRowCount+r.BackfilledRowCount == 0 {
+		problems = append(problems, fmt.Errorf("all %d appends failed; the first failure is %s", failedCount, r.Failures[0].Message))
+	}
+	return errors.Join(problems...)
+}
+
+// WriteJSON writes the whole report as one JSON object.
+func (r *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}

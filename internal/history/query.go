@@ -1,0 +1,101 @@
+package history
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// Query follows one query through its pages. It is not safe for concurrent use.
+type Query struct {
+	checker         *Checker
+	query           *workload.Query
+	allowIncomplete bool
+	sentTick        uint64
+
+	pageCount int
+	// The first page sets the next three fields.
+	firstPageTick  uint64
+	generation     uint64
+	retentionFloor int64
+
+	// Rows with times in [unreadStart, unreadEnd) may be in later pages.
+	unreadStart, unreadEnd int64
+	hasLastKey             bool
+	lastKey                rowKey
+	// tiedRows holds the returned rows that have the time of lastKey. Only they can be repeated without
+	// a wrong order or a wrong time.
+	tiedRows []workload.RowID
+	gaps     []gap
+}
+
+// Page is what a client needs from a checked page.
+type Page struct {
+	RowCount int
+	// NextCursor is empty at the end of the query.
+	NextCursor   string
+	IsIncomplete bool
+
+	keyHashes []uint64
+}
+
+// BeginQuery must be called before the request for the first page is sent.
+func (c *Checker) BeginQuery(query *workload.Query, allowIncomplete bool) *Query {
+	return &Query{
+		checker: c, query: query, allowIncomplete: allowIncomplete, sentTick: c.clock.Add(1),
+		unreadStart: query.Start, unreadEnd: query.End,
+	}
+}
+
+// Clone returns an independent copy, which can check another response to the current cursor.
+func (q *Query) Clone() *Query {
+	clone := *q // Its slices are replaced, never modified.
+	return &clone
+}
+
+// CheckResponse checks the response to the request for the next page, of at most limit rows.
+// If it is not a readable page, the result is nil and the same request can be sent again.
+func (q *Query) CheckResponse(response *Response, limit int) *Page {
+	isContinuation := q.pageCount > 0
+	switch status := response.Status; {
+	case status == http.StatusOK:
+		return q.checkPage(response, limit)
+	case status == http.StatusGone:
+		if floor := q.checker.GetRetentionFloor(response.Received.Time); !isContinuation || q.unreadStart >= floor {
+			q.reportViolation(KindUnjustifiedGone, response, fmt.Sprintf("the unread range starts at %s and retention at %s: %.300q",
+				formatTime(q.unreadStart), formatTime(floor), response.Body))
+		}
+	case isInvalidRequestStatus(status), status == http.StatusTooManyRequests && isContinuation:
+		q.reportViolation(KindUnjustifiedRefusal, response, fmt.Sprintf("status %d: %.300q", status, response.Body))
+	}
+	return nil
+}
+
+// ComparePages checks two pages that answered one cursor; response is the source of repeated.
+// A page may be short, so one must be a prefix of the other.
+func (q *Query) ComparePages(original, repeated *Page, response *Response) {
+	if original.IsIncomplete || repeated.IsIncomplete {
+		return
+	}
+	shorter, longer := original, repeated
+	if shorter.RowCount > longer.RowCount {
+		shorter, longer = longer, shorter
+	}
+	isPrefix := slices.Equal(shorter.keyHashes, longer.keyHashes[:shorter.RowCount])
+	if !isPrefix || shorter.NextCursor == "" && shorter.RowCount < longer.RowCount {
+		q.checker.addViolation(KindUnstableCursor, response, fmt.Sprintf("%s, page %d: a cursor gave %d rows and, sent again, %d rows that differ",
+			q.describeQuery(), q.pageCount, original.RowCount, repeated.RowCount))
+	}
+}
+
+func (q *Query) reportViolation(kind Kind, response *Response, problem string) {
+	q.checker.addViolation(kind, response, fmt.Sprintf("%s, page %d: %s", q.describeQuery(), q.pageCount+1, problem))
+}
+
+func (q *Query) describeQuery() string {
+	return fmt.Sprintf("query %#q (groups %v, range [%s, %s), descending %t, generation %d)",
+		q.checker.config.Generator.GetQueryText(q.query), q.query.Groups, formatTime(q.query.Start), formatTime(q.query.End),
+		q.query.Descending, q.generation)
+}
