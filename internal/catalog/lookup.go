@@ -183,3 +183,33 @@ func findFirst[T any](items []*T, isMatch func(*T) bool) *T {
 	}
 	return nil
 }
+
+// GetNodes returns the nodes of the shard's replicas, the sequencer first.
+func (s *Shard) GetNodes() []row.NodeID {
+	nodes := make([]row.NodeID, len(s.Replicas))
+	for index, replica := range s.Replicas {
+		nodes[index] = replica.Node
+	}
+	return nodes
+}
+
+// RankReplicas sorts nodes in place into the order in which to read from them: preferred, then the nodes that are
+// up, then the others.
+func (g *Generation) RankReplicas(nodes []row.NodeID, preferred row.NodeID) []row.NodeID {
+	getRank := func(id row.NodeID) int {
+		switch {
+		case id == preferred:
+			return 0
+		case g.IsUp(id):
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(nodes, func(a, b row.NodeID) int { return getRank(a) - getRank(b) })
+	return nodes
+}
+
+// IsWritable reports whether every group has a journal to append to.
+func (g *Generation) IsWritable() bool {
+	return g.Number > 0 && !slices.ContainsFunc(g.Groups, func(group *Group) bool { return len(group.Journals) == 0 })
+}
