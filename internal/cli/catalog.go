@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tovana/tollway/client"
+)
+
+type catalogCommand struct {
+	Client clientFlags `embed:""`
+	Limit  uint32      `short:"n" default:"100" help:"Show the newest N sources; 0 means all."`
+	Format string      `short:"o" enum:"table,json" default:"table" help:"Output format: ${enum}."`
+}
+
+func (c *catalogCommand) Run(ctx context.Context, streams Streams) error {
+	apiClient, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	catalog, err := apiClient.GetRecentCatalog(ctx, int(c.Limit))
+	if err != nil {
+		return err
+	}
+	var output []byte
+	if c.Format == "table" {
+		output = appendCatalogTables(nil, catalog)
+	} else {
+		object, err := json.Marshal(catalog)
+		if err != nil {
+			return err
+		}
+		output = append(appendEscaped(nil, string(object)), '\n')
+	}
+	if err := streams.writeOutput(output); err != nil {
+		return err
+	}
+	if catalog.NextCursor != "" {
+		streams.printMessage("only the newest %d sources are shown; --limit 0 shows all", len(catalog.Sources))
+	}
+	return nil
+}
+
+func appendCatalogTables(dst []byte, catalog *client.Catalog) []byte {
+	pins := map[uint32]string{}
+	for _, pin := range catalog.Pins {
+		pins[pin.Node] = strconv.FormatUint(pin.Generation, 10)
+	}
+	nodes := newTable("NODE", "STATE", "ROLE", "HTTP", "FAILURE DOMAIN", "INCARNATION", "PIN")
+	for _, node := range catalog.Nodes {
+		state, role, pin := node.State, "-", "-"
+		if node.Draining {
+			state += ",draining"
+		}
+		if node.Leader {
+			role = "leader"
+		} else if node.Voter {
+			role = "voter"
+		}
+		if generation, ok := pins[node.ID]; ok {
+			pin = generation
+		}
+		nodes.addRow(node.ID, state, role, node.HTTP, node.FailureDomain, node.Incarnation, pin)
+	}
+	sources := newTable("GROUP", "KIND", "ID", "SERVING", "WINDOWS", "ROWS", "BYTES", "START", "END", "NODES")
+	for _, source := range catalog.Sources {
+		windows := strconv.FormatUint(source.FirstWindow, 10)
+		if source.LastWindow != source.FirstWindow {
+			windows += "-" + strconv.FormatUint(source.LastWindow, 10)
+		}
+		sources.addRow(source.Group, source.Kind, source.ID, source.Serving, windows, source.RowCount, source.Bytes,
+			formatTime(source.Start.Truncate(time.Second)), formatTime(source.End.Truncate(time.Second)), strings.Trim(fmt.Sprint(source.Nodes), "[]"))
+	}
+	dst = fmt.Appendf(dst, "generation %d, retention floor %s\n\n%s\n%s", catalog.Generation, formatTime(catalog.RetentionFloor.Truncate(time.Second)), nodes, sources)
+	for _, gap := range catalog.Gaps {
+		dst = append(appendEscaped(dst, formatGap(gap)), '\n')
+	}
+	return dst
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+)
+
+const (
+	// targetChunkSize is the number of buffered bytes at which the complete lines are sent.
+	targetChunkSize = 4 << 20
+	// maxLineSize keeps a chunk within the server's limit of 64 MiB per request.
+	maxLineSize = 56 << 20
+	// flushInterval bounds the time for which a complete line of a slow input, such as tail -f, stays buffered.
+	flushInterval = time.Second
+	readBlockSize = 64 << 10
+	byteOrderMark = "\uFEFF"
+)
+
+// chunk is a run of whole input lines. Lines count from 1.
+type chunk struct {
+	data      []byte
+	firstLine int
+}
+
+func (c chunk) getLastLine() int {
+	return c.firstLine + bytes.Count(bytes.TrimSuffix(c.data, []byte("\n")), []byte("\n"))
+}
+
+// getRowLineNumbers returns the line number of each row. Blank lines are not rows.
+func (c chunk) getRowLineNumbers() []int {
+	var numbers []int
+	number := c.firstLine
+	for line := range bytes.Lines(c.data) {
+		if !isBlank(line) {
+			numbers = append(numbers, number)
+		}
+		number++
+	}
+	return numbers
+}
+
+// readChunks splits input into chunks. An error is the last value; its chunk has the first line that was not yielded.
+func readChunks(input io.Reader) iter.Seq2[chunk, error] {
+	return func(yield func(chunk, error) bool) {
+		done := make(chan struct{})
+		defer close(done)
+		blocks := readBlocks(input, done)
+		ticker := time.NewTicker(flushInterval)
+		defer ticker.Stop()
+
+		var pending []byte
+		completeSize, firstLine := 0, 1 // pending[:completeSize] holds whole lines
+		for {
+			var err error
+			select {
+			case block := <-blocks:
+				if index := bytes.LastIndexByte(block.data, '\n'); index >= 0 {
+					completeSize = len(pending) + index + 1
+				}
+				pending, err = append(pending, block.data...), block.err
+				if errors.Is(err, io.EOF) {
+					completeSize = len(pending)
+				} else if len(pending)-completeSize > maxLineSize {
+					err = fmt.Errorf("line %d exceeds the limit of %d bytes", firstLine, maxLineSize)
+				}
+				if err == nil && len(pending) < targetChunkSize {
+					continue
+				}
+			case <-ticker.C:
+			}
+			if completeSize > 0 {
+				data := pending[:completeSize]
+				if firstLine == 1 {
+					data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+				}
+				if !yield(chunk{data, firstLine}, nil) {
+					return
+				}
+				firstLine += bytes.Count(data, []byte("\n"))
+				// The buffer is not reused: an HTTP transport may still read a request body after it has returned.
+				pending, completeSize = bytes.Clone(pending[completeSize:]), 0
+				ticker.Reset(flushInterval)
+			}
+			if err != nil {
+				if !errors.Is(err, io.EOF) {
+					yield(chunk{firstLine: firstLine}, err)
+				}
+				return
+			}
+		}
+	}
+}
+
+// block is the result of one Read.
+type block struct {
+	data []byte
+	err  error
+}
+
+// readBlocks reads input on another goroutine, ahead of the receiver, until an error occurs or done is closed.
+func readBlocks(input io.Reader, done <-chan struct{}) <-chan block {
+	blocks := make(chan block, targetChunkSize/readBlockSize)
+	go func() {
+		buffer := make([]byte, readBlockSize)
+		for err := error(nil); err == nil; {
+			var size int
+			size, err = input.Read(buffer)
+			select {
+			case blocks <- block{bytes.Clone(buffer[:size]), err}:
+			case <-done:
+				return
+			}
+		}
+	}()
+	return blocks
+}

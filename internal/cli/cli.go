@@ -1,0 +1,115 @@
+// Package cli implements the commands of the tollway binary.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tovana/tollway/client"
+)
+
+// Exit codes.
+const (
+	exitSuccess    = 0
+	exitFailure    = 1
+	exitUsage      = 2
+	exitIncomplete = 3
+	exitGone       = 4
+)
+
+// errOutputClosed means that the reader of standard output has exited, as head does. It ends a command successfully.
+var errOutputClosed = errors.New("standard output is closed")
+
+// Streams are the standard streams of a command.
+type Streams struct {
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+}
+
+type commands struct {
+	Demo    demoCommand    `cmd:"" help:"Start a temporary cluster and page through live data while it is sealed and published."`
+	Up      upCommand      `cmd:"" help:"Run a local cluster in the foreground."`
+	Append  appendCommand  `cmd:"" help:"Append rows from JSON Lines files or standard input."`
+	Query   queryCommand   `cmd:"" help:"Print every row that matches a query, from one snapshot."`
+	Catalog catalogCommand `cmd:"" help:"Show the catalog: nodes, sources, pins and gaps."`
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// Run executes the command in arguments, which exclude the program name, and returns the exit code.
+func Run(ctx context.Context, arguments []string, streams Streams) int {
+	hasPrintedHelp := false
+	parser := kong.Must(new(commands),
+		kong.Name("tollway"),
+		kong.Description("A telemetry history store that returns every committed row exactly once."),
+		kong.Writers(streams.Stdout, streams.Stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Exit(func(int) { hasPrintedHelp = true }),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(streams),
+	)
+	if len(arguments) == 0 || arguments[0] == "help" {
+		arguments = append([]string{"--help"}, arguments[min(1, len(arguments)):]...)
+	}
+	command, err := parser.Parse(arguments)
+	if hasPrintedHelp {
+		return exitSuccess
+	}
+	if err != nil {
+		streams.printMessage("%v\nRun `tollway --help` or `tollway COMMAND --help` for usage.", err)
+		return exitUsage
+	}
+	err = command.Run()
+	if err == nil || errors.Is(err, errOutputClosed) {
+		return exitSuccess
+	}
+	streams.printMessage("%v", err)
+	if errors.Is(err, client.ErrIncomplete) {
+		return exitIncomplete
+	}
+	if responseErr, ok := errors.AsType[*client.Error](err); ok && responseErr.Code == client.CodeGone {
+		return exitGone
+	}
+	return exitFailure
+}
+
+// printMessage writes a diagnostic to standard error. Control characters other than newline are escaped, because
+// messages quote users' text.
+func (s Streams) printMessage(format string, args ...any) {
+	message := []byte("tollway: ")
+	for line := range strings.SplitSeq(fmt.Sprintf(format, args...), "\n") {
+		message = append(appendEscaped(message, line), '\n')
+	}
+	_, _ = s.Stderr.Write(message) // There is no other stream on which to report a failure.
+}
+
+// writeOutput writes data to standard output.
+func (s Streams) writeOutput(data []byte) error {
+	_, err := s.Stdout.Write(data)
+	if errors.Is(err, syscall.EPIPE) {
+		return errOutputClosed
+	}
+	return err
+}
+
+// cancelOnSignal ends the context on SIGINT or SIGTERM. Commands with nothing to clean up keep the default action.
+func cancelOnSignal(ctx context.Context) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+}
+
+// clientFlags are the flags of every command that calls a running cluster.
+type clientFlags struct {
+	Address     []string `short:"a" env:"TOLLWAY_ADDRESS" default:"http://127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it for failover. Default: ${default}."`
+	MaxAttempts int      `default:"10" help:"Attempts per request."`
+}
+
+func (f clientFlags) newClient() (*client.Client, error) {
+	return client.New(f.Address, client.WithMaxAttempts(f.MaxAttempts))
+}

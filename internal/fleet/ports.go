@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Node i listens on basePort + portsPerNode*(i-1) + offset.
+const (
+	httpPortOffset = 0
+	grpcPortOffset = 1
+	peerPortOffset = 2
+	portsPerNode   = 10
+)
+
+// FindFreeBasePort searches below Linux's ephemeral range, where no outgoing connection takes the port of a node
+// that is restarting.
+const (
+	minSearchPort     = 10000
+	maxSearchPort     = 32767
+	maxSearchAttempts = 100
+)
+
+func getAddress(basePort, id, offset int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(basePort+portsPerNode*(id-1)+offset))
+}
+
+// getSeeds returns the peer addresses of the initial voters: the first 5, 3 or 1 nodes.
+func getSeeds(basePort, nodeCount int) []string {
+	var seeds []string
+	for index := range min(5, nodeCount-1+nodeCount%2) {
+		seeds = append(seeds, getAddress(basePort, index+1, peerPortOffset))
+	}
+	return seeds
+}
+
+// checkPorts returns an error unless every port of the cluster is valid and can be bound.
+func checkPorts(basePort, nodeCount int) error {
+	switch {
+	case nodeCount < 1:
+		return fmt.Errorf("node count is %d; expected at least 1", nodeCount)
+	case basePort < 1 || basePort > math.MaxUint16-peerPortOffset || nodeCount-1 > (math.MaxUint16-peerPortOffset-basePort)/portsPerNode:
+		return fmt.Errorf("%d nodes at base port %d need ports outside the range 1 to %d", nodeCount, basePort, math.MaxUint16)
+	}
+	for id := 1; id <= nodeCount; id++ {
+		for offset := range peerPortOffset + 1 {
+			listener, err := net.Listen("tcp", getAddress(basePort, id, offset))
+			if err != nil {
+				return fmt.Errorf("a port of node %d is not available: %w", id, err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
+
+// FindFreeBasePort returns a random base port at which the ports of nodeCount nodes are free. It does not reserve them.
+func FindFreeBasePort(nodeCount int) (int, error) {
+	const maxNodeCount = (maxSearchPort - minSearchPort) / portsPerNode
+	if nodeCount < 1 || nodeCount > maxNodeCount {
+		return 0, fmt.Errorf("node count %d is outside the range 1 to %d", nodeCount, maxNodeCount)
+	}
+	var err error
+	for range maxSearchAttempts {
+		basePort := minSearchPort + rand.IntN(maxSearchPort-minSearchPort-portsPerNode*nodeCount+1)
+		if err = checkPorts(basePort, nodeCount); err == nil {
+			return basePort, nil
+		}
+	}
+	return 0, fmt.Errorf("found no free base port in %d attempts: %w", maxSearchAttempts, err)
+}

@@ -1,0 +1,8 @@
+package fleet
+
+import "syscall"
+
+// newProcessAttributes makes a node exit with its launcher, even if the launcher receives SIGKILL.
+func newProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
