@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tovana/tollway/client"
+)
+
+// startQueryServer starts a mock that answers each request body in responses, and any other with Gone.
+func startQueryServer(t *testing.T, responses map[string]string) {
+	startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if response, ok := responses[string(body)]; ok {
+			fmt.Fprint(w, response)
+		} else {
+			http.Error(w, fmt.Sprintf(`{"error":{"code":"gone","message":%q}}`, body), http.StatusGone)
+		}
+	})
+}
+
+func TestQueryPagesToTheEnd(t *testing.T) {
+	const gaps = `"incomplete":true,"gaps":[{"group":3,"source":"part 7","cause":"corrupt"}]`
+	startQueryServer(t, map[string]string{
+		`{"query":"a b","groups":[1,2],"start":"2027-01-07T00:00:00Z","end":"2027-01-07T19:00:00+01:00","order":"desc","limit":2}`: `{"rows":[{"index":1},{"index":2}],"next_cursor":"b"}`,
+
+		`{"cursor":"b","limit":2}`:  `{"rows":[],"next_cursor":"c"}`,
+		`{"cursor":"c","limit":2}`:  "{\"rows\":[{\n \"index\": 3\n}],\"next_cursor\":null}",
+		`{"order":"asc","limit":1}`: `{"rows":[{"index":1}],"next_cursor":"expired"}`,
+
+		`{"order":"asc","limit":1000,"allow_incomplete":true}`: `{"rows":[],"next_cursor":"d",` + gaps + `}`,
+		`{"cursor":"d","limit":1000}`:                          `{"rows":[{"index":1}],"next_cursor":null,` + gaps + `}`,
+	})
+	const firstRow = "{\"index\":1}\n"
+	checkResult(t, runCommand(t, "", "query", "-o", "json", "--groups", "1,2", "--start", "2027-01-07", "--end", "2027-01-07 19:00+01:00",
+		"--order", "desc", "--page-size", "2", "a", "b"), exitSuccess, firstRow+"{\"index\":2}\n{\"index\":3}\n")
+	checkResult(t, runCommand(t, "", "query", "-o", "json", "--limit", "1"), exitSuccess, firstRow)
+	checkResult(t, runCommand(t, "", "query", "-o", "json", "--page-size", "1"), exitGone, firstRow, "truncated after 1 rows: gone")
+	checkResult(t, runCommand(t, "", "query", "-o", "json", "--allow-incomplete"), exitIncomplete, firstRow, "part 7: corrupt", "incomplete")
+}
+
+func TestQuerySince(t *testing.T) {
+	earliestStart := time.Now().Add(-36 * time.Hour)
+	startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		var query client.Query
+		if err := json.NewDecoder(r.Body).Decode(&query); err != nil || query.Start.Before(earliestStart) || time.Since(query.Start) < 36*time.Hour {
+			t.Errorf("start is %s, %v; expected 36 h ago", query.Start, err)
+		}
+		fmt.Fprint(w, `{"rows":[],"next_cursor":null}`)
+	})
+	checkResult(t, runCommand(t, "", "query", "--since", "1.5d"), exitSuccess, "")
+}
+
+func TestQueryTextEscapesControlCharacters(t *testing.T) {
+	startQueryServer(t, map[string]string{`{"order":"asc","limit":1000}`: `{"rows":[
+{"time":"2027-01-07T19:00:00.1Z","signal":"log","severity":"ERROR","resource":{"service.name":"a\u0007"},"body":"é\n\u001b[2J\u009b\u202e","attributes":{"k\r":"x y","id":9223372036854775807,"list":["<"]}},
+{"time":"2027-01-07T19:00:01Z","signal":"metric","name":"load","value":0.5},
+{"time":"2027-01-07T19:00:02Z","signal":"span","name":"GET /","duration_ns":1500000,"trace_id":"ab"}
+],"next_cursor":null}`})
+	checkResult(t, runCommand(t, "", "query"), exitSuccess,
+		`2027-01-07T19:00:00.100000000Z ERROR  a\u0007 é\n\u001b[2J\u009b\u202e id=9223372036854775807 k\r="x y" list=["<"]
+2027-01-07T19:00:01.000000000Z METRIC - load value=0.5
+2027-01-07T19:00:02.000000000Z SPAN   - GET / duration=1.5ms trace_id=ab
+`)
+	if actual := runCommand(t, "", "query", "--color", "always"); !strings.Contains(actual.stdout, styleRed+"ERROR") || strings.Contains(actual.stdout, "\x1b[2J") {
+		t.Errorf("coloured output is %q", actual.stdout)
+	}
+}
+
+func TestQueryEndsQuietlyOnClosedPipe(t *testing.T) {
+	startServer(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"rows":[{}],"next_cursor":"more"}`) })
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	reader.Close()
+	var stderr strings.Builder
+	exitCode := Run(t.Context(), []string{"query"}, Streams{Stdout: writer, Stderr: &stderr})
+	checkResult(t, result{exitCode: exitCode, stderr: stderr.String()}, exitSuccess, "")
+}
+
+func TestPrefetchStaysOnePageAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requestCount := 0
+		for _, err := range prefetchPages(func(yield func(*client.Page, error) bool) {
+			for requestCount++; yield(nil, nil); {
+				requestCount++
+			}
+		}) {
+			if synctest.Wait(); err != nil || requestCount != 2 {
+				t.Errorf("%d pages were requested during the first; expected 2", requestCount)
+			}
+			break
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// TestMain runs a mock node when Start executes the test binary.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != "serve" {
+		os.Exit(m.Run())
+	}
+	getFlag := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }
+	fmt.Fprintln(os.Stderr, "mock node started")
+	if getFlag("--failing-node") == getFlag("--node-id") {
+		fmt.Fprintln(os.Stderr, "mock failure")
+		os.Exit(7)
+	}
+	panic(http.ListenAndServe(getFlag("--http"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if slices.Contains(os.Args, "--never-ready") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})))
+}
+
+func newOptions(t *testing.T, nodeCount int, serveArguments ...string) Options {
+	t.Helper()
+	basePort, err := FindFreeBasePort(nodeCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Options{DataDirectory: t.TempDir(), NodeCount: nodeCount, BasePort: basePort, ServeArguments: serveArguments}
+}
+
+func startCluster(t *testing.T, options Options) *Cluster {
+	t.Helper()
+	cluster, err := Start(t.Context(), options)
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
+	return cluster
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireStartError(ctx context.Context, t *testing.T, options Options, expected string) {
+	t.Helper()
+	cluster, err := Start(ctx, options)
+	if err == nil {
+		requireSuccess(t, cluster.Stop())
+	}
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("Start returned %v; expected an error with %q", err, expected)
+	}
+}
+
+func TestStartWritesClusterFile(t *testing.T) {
+	options := newOptions(t, 3, "--groups", "2")
+	directory, basePort := options.DataDirectory, options.BasePort
+	t.Chdir(directory)
+	options.DataDirectory = "."
+	cluster := startCluster(t, options)
+	nodes, err := ReadClusterFile(directory)
+	requireSuccess(t, err)
+	executable, err := os.Executable()
+	requireSuccess(t, err)
+	expected := fmt.Sprintf("{2 %[1]d http://127.0.0.1:%[2]d 127.0.0.1:%[3]d %[4]s/node-2 [%[5]s serve --node-id 2 --data-dir %[4]s/node-2 "+
+		"--http 127.0.0.1:%[2]d --grpc 127.0.0.1:%[3]d --peer 127.0.0.1:%[6]d --seeds 127.0.0.1:%[7]d,127.0.0.1:%[6]d,127.0.0.1:%[8]d "+
+		"--failure-domain node-2 --groups 2]}", cluster.Nodes[1].PID, basePort+10, basePort+11, directory, executable, basePort+12, basePort+2, basePort+22)
+	if len(nodes) != 3 || fmt.Sprint(nodes[1]) != expected {
+		t.Errorf("nodes are %v; expected the second of 3 to be %s", nodes, expected)
+	}
+
+	requireStartError(t.Context(), t, options, "in use")
+	_, err = ReadClusterFile(directory)
+	requireSuccess(t, err)
+
+	requireSuccess(t, cluster.Signal(1, syscall.SIGSTOP))
+	requireSuccess(t, cluster.Stop())
+	for _, process := range cluster.processes {
+		if status := process.exitErr.state.Sys().(syscall.WaitStatus); status.Signal() != syscall.SIGTERM {
+			t.Errorf("%v; expected SIGTERM", process.exitErr)
+		}
+	}
+}
+
+func TestResumeReusesSettings(t *testing.T) {
+	options := newOptions(t, 2, "--retention", "1000h", "--pin-timeout=1s", "--log-level", "warn")
+	first := startCluster(t, options)
+	requireSuccess(t, first.Stop())
+	directory := options.DataDirectory
+
+	requireStartError(t.Context(), t, Options{DataDirectory: directory, NodeCount: 3}, "has --nodes 2")
+	if _, err := ReadClusterFile(directory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("reading the stale cluster.json returned %v; expected ErrNotExist", err)
+	}
+	requireStartError(t.Context(), t, Options{DataDirectory: directory, BasePort: options.BasePort + 3}, "cannot resume with --base-port")
+	requireStartError(t.Context(), t, Options{DataDirectory: directory, ServeArguments: []string{"--failing-node", "1"}}, "mock failure")
+
+	second := startCluster(t, Options{DataDirectory: directory, ServeArguments: []string{"--pin-timeout", "2s", "--log-level=debug"}})
+	command := strings.Join(second.Nodes[0].Command, " ")
+	if !slices.Equal(first.HTTPAddresses(), second.HTTPAddresses()) || !strings.HasSuffix(command, "node-1 --retention 1000h --pin-timeout 2s --log-level=debug") {
+		t.Errorf("resumed nodes are %v", second.Nodes)
+	}
+	if log, _ := os.ReadFile(filepath.Join(directory, "node-1.log")); strings.Count(string(log), "mock node started") != 3 {
+		t.Errorf("log is %q; expected 3 starts", log)
+	}
+}
+
+func TestStartFailureLeavesNoNode(t *testing.T) {
+	options := newOptions(t, 3, "--never-ready", "--failing-node", "3")
+	requireStartError(t.Context(), t, options, "node 3 exited (exit status 7)")
+	requireSuccess(t, checkPorts(options.BasePort, 3))
+
+	options.ServeArguments = []string{"--never-ready"}
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	requireStartError(ctx, t, options, "is not ready")
+	requireSuccess(t, checkPorts(options.BasePort, 3))
+
+	listener, err := net.Listen("tcp", getAddress(options.BasePort, 2, peerPortOffset))
+	requireSuccess(t, err)
+	defer listener.Close()
+	requireStartError(t.Context(), t, options, listener.Addr().String())
+	requireStartError(t.Context(), t, Options{DataDirectory: t.TempDir(), NodeCount: 2, BasePort: 65530}, "outside the range")
+}
+
+func TestExitIsReportedAndRestartUpdatesClusterFile(t *testing.T) {
+	exitedIDs := make(chan int, 4)
+	options := newOptions(t, 2)
+	options.OnExit = func(id int, _ error) { exitedIDs <- id }
+	cluster := startCluster(t, options)
+	previousPID := cluster.Nodes[1].PID
+	requireSuccess(t, cluster.Kill(1))
+	requireSuccess(t, cluster.Signal(2, syscall.SIGKILL))
+	if id := <-exitedIDs; id != 2 {
+		t.Errorf("OnExit received node %d; expected only node 2", id)
+	}
+	if cluster.WaitReady(t.Context(), 1) == nil || cluster.Kill(3) == nil {
+		t.Error("expected errors for a dead node and an unknown ID")
+	}
+	requireSuccess(t, errors.Join(cluster.Restart(1), cluster.Restart(2), cluster.WaitReady(t.Context())))
+	nodes, err := ReadClusterFile(options.DataDirectory)
+	requireSuccess(t, err)
+	if nodes[1].PID == previousPID || nodes[1].PID != cluster.Nodes[1].PID {
+		t.Errorf("stored PID is %d; expected %d", nodes[1].PID, cluster.Nodes[1].PID)
+	}
+}
+
+func TestSeedCount(t *testing.T) {
+	for nodeCount, expected := range map[int]int{1: 1, 2: 1, 3: 3, 4: 3, 5: 5, 6: 5, 900: 5} {
+		if seeds := getSeeds(DefaultBasePort, nodeCount); len(seeds) != expected {
+			t.Errorf("%d nodes have %d seeds; expected %d", nodeCount, len(seeds), expected)
+		}
+	}
+}
