@@ -45,12 +45,15 @@ type Source struct {
 	Start       time.Time  `json:"start,omitzero"`
 	End         time.Time  `json:"end,omitzero"`
 	Nodes       []uint32   `json:"nodes"`
+	// Files names the source's shards or parts.
+	Files []string `json:"files"`
 }
 
-// Pin is the oldest generation that a node holds back from reclaim.
+// Pin is the oldest of the Count generations that a node holds back from reclaim.
 type Pin struct {
 	Node       uint32 `json:"node"`
 	Generation uint64 `json:"generation"`
+	Count      int    `json:"count"`
 }
 
 // Node is a member of the cluster.
@@ -58,11 +61,14 @@ type Node struct {
 	ID            uint32 `json:"id"`
 	State         string `json:"state"`
 	HTTP          string `json:"http"`
+	Peer          string `json:"peer"`
 	FailureDomain string `json:"failure_domain"`
 	Incarnation   uint64 `json:"incarnation"`
 	Draining      bool   `json:"draining"`
 	Voter         bool   `json:"voter"`
 	Leader        bool   `json:"leader"`
+	DiskFailing   bool   `json:"disk_failing"`
+	MissingCopies int    `json:"missing_copies"`
 }
 
 // GetCatalog returns the catalog with all its sources.

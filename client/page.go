@@ -39,13 +39,15 @@ type Coverage struct {
 	RetentionFloor time.Time       `json:"retention_floor"`
 	Groups         []int           `json:"groups"`
 	Sources        []CoveredSource `json:"sources"`
+	// SourcesTruncated is true if the page read more sources than Sources lists.
+	SourcesTruncated bool `json:"sources_truncated"`
 }
 
 // CoveredSource is a source that a page read.
 type CoveredSource struct {
 	Group int        `json:"group"`
 	Kind  SourceKind `json:"kind"`
-	ID    uint64     `json:"id"`
+	ID    string     `json:"id"`
 	Start time.Time  `json:"start"`
 	End   time.Time  `json:"end"`
 }
@@ -56,6 +58,9 @@ type Stats struct {
 	BlocksScanned int64 `json:"blocks_scanned"`
 	BlocksSkipped int64 `json:"blocks_skipped"`
 	BytesRead     int64 `json:"bytes_read"`
+	// ScannedTo is the time up to which, in the query's order, the range is complete.
+	ScannedTo time.Time     `json:"scanned_to"`
+	Duration  time.Duration `json:"duration_ns"`
 }
 
 // DecodeRows decodes Lines.

@@ -56,6 +56,12 @@ func appendCatalogTables(dst []byte, catalog *client.Catalog) []byte {
 		if node.Draining {
 			state += ",draining"
 		}
+		if node.DiskFailing {
+			state += ",disk_failing"
+		}
+		if node.MissingCopies > 0 {
+			state += ",missing_copies=" + strconv.Itoa(node.MissingCopies)
+		}
 		if node.Leader {
 			role = "leader"
 		} else if node.Voter {

@@ -40,6 +40,7 @@ type commands struct {
 	Append  appendCommand  `cmd:"" help:"Append rows from JSON Lines files or standard input."`
 	Query   queryCommand   `cmd:"" help:"Print every row that matches a query, from one snapshot."`
 	Catalog catalogCommand `cmd:"" help:"Show the catalog: nodes, sources, pins and gaps."`
+	Bench   benchCommand   `cmd:"" help:"Generate load, measure latency and check every answer."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
