@@ -52,7 +52,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 
 	r.beginPhase(PhaseAudit)
 	r.resumeCursors(ctx)
-	if !options.SkipAudit {
+	if !options.SkipAudit && ctx.Err() == nil {
 		report.Audit = r.runAudit(ctx)
 	}
 	report.Classes, report.Failures = r.recorder.getClassReports(), r.recorder.getFailures()

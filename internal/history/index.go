@@ -125,7 +125,11 @@ type candidate struct {
 }
 
 // iterateCandidates yields, once each, a superset of the rows that match query and have times in [start, end).
-func (x *rowIndex) iterateCandidates(query *workload.Query, start, end int64) iter.Seq[candidate] {
+func (c *Checker) iterateCandidates(query *workload.Query, start, end int64) iter.Seq[candidate] {
+	if query.Trace != nil {
+		return c.iterateTraceCandidates(query.Trace)
+	}
+	x := c.index
 	return func(yield func(candidate) bool) {
 		for service := range x.services {
 			if !x.generator.MatchesService(query, service) {

@@ -200,11 +200,7 @@ func (c *pageCheck) checkCompleteness(isLastPage bool) {
 		c.unreadStart = end
 	}
 	start = max(start, c.retentionFloor)
-	candidates := c.checker.index.iterateCandidates(c.query, start, end)
-	if c.query.Trace != nil {
-		candidates = c.checker.iterateTraceCandidates(c.query.Trace)
-	}
-	for row := range candidates {
+	for row := range c.checker.iterateCandidates(c.query, start, end) {
 		if row.traits.Time >= start && row.traits.Time < end && !c.checkPresence(row, isLastPage) {
 			return // A page that wrongly skips a long range must not cost a scan of that range.
 		}
