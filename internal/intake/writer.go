@@ -1,0 +1,148 @@
+// Package intake gives an append request its identity, splits it into batches, and commits each to a shard.
+package intake
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// maxBytesInFlight bounds the bodies of the requests being decoded or committed. Further requests wait.
+	maxBytesInFlight = 192 << 20
+	// requestOverhead is added to the size of each body, which bounds the number of small requests too.
+	requestOverhead = 8 << 10
+	// maxPooledRequestSize keeps the buffers of rare, large requests out of the pool.
+	maxPooledRequestSize = 4 << 20
+)
+
+// Config holds the dependencies of a Writer. Now, Logger and Registerer may be nil.
+type Config struct {
+	Journal    *journal.Client
+	Catalog    journal.Catalog
+	Self       catalog.Replica
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Result counts the rows of a request. Rejections lists the first rejected rows.
+type Result struct {
+	AcceptedCount, RejectedCount int
+	Rejections                   []row.Rejection
+}
+
+// Writer appends the requests that one node receives. It is safe for concurrent use.
+type Writer struct {
+	Config
+	requestCount  atomic.Uint64
+	bytesInFlight *semaphore.Weighted
+	hedgeBudget   hedgeBudget
+	sequencers    sync.Map  // row.NodeID to *sequencerHealth
+	requests      sync.Pool // of *row.Request
+	commits       sync.Pool // of *commit
+
+	appendSeconds                                            prometheus.Histogram
+	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter
+}
+
+// NewWriter returns a writer. It needs no Close: its goroutines end within a second of the last request.
+func NewWriter(config Config) *Writer {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	metrics := promauto.With(config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_intake_" + name + "_total", Help: help})
+	}
+	return &Writer{
+		Config:        config,
+		bytesInFlight: semaphore.NewWeighted(maxBytesInFlight),
+		appendSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "tollway_intake_append_seconds", Help: "Time to decode and commit one successful request.",
+			Buckets: []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1, 10},
+		}),
+		acceptedRows: newCounter("rows", "Rows committed."),
+		rejectedRows: newCounter("rejected_rows", "Well-formed rows that were not stored."),
+		hedges:       newCounter("hedges", "Batches also sent to another shard because the first was slow."),
+		retries:      newCounter("retries", "Batches sent again after an error."),
+		failedCount:  newCounter("failed_requests", "Requests with a batch that could not be committed."),
+	}
+}
+
+// Append decodes body and returns once every accepted row is committed. If decode fails, nothing is stored; after
+// another error, any of the request's batches may be. idempotencyKey is empty or a UUIDv7. body is not retained.
+func (w *Writer) Append(
+	ctx context.Context, idempotencyKey string, body []byte, decode func(body []byte, request *row.Request) error,
+) (Result, error) {
+	startTime := time.Now()
+	options, err := w.identifyRequest(idempotencyKey, body)
+	if err != nil {
+		return Result{}, err
+	}
+	weight := min(int64(len(body))+requestOverhead, maxBytesInFlight)
+	if err := w.bytesInFlight.Acquire(ctx, weight); err != nil {
+		return Result{}, failure.Errorf(failure.Unavailable, "wait for earlier appends to finish: %w", err)
+	}
+	defer w.bytesInFlight.Release(weight)
+
+	request, ok := w.requests.Get().(*row.Request)
+	if !ok {
+		request = new(row.Request)
+	}
+	request.Reset(options)
+	batches := make([]groupBatch, 0, 4)
+	if err = decode(body, request); err == nil {
+		for group, encoded := range request.EncodeBatches() {
+			batches = append(batches, groupBatch{group, encoded})
+		}
+	}
+	result := Result{request.AcceptedCount, request.RejectedCount, request.Rejections}
+	if request.Size() <= maxPooledRequestSize {
+		w.requests.Put(request)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	if err := w.commitBatches(ctx, batches); err != nil {
+		w.failedCount.Inc()
+		return Result{}, err
+	}
+	w.acceptedRows.Add(float64(result.AcceptedCount))
+	w.rejectedRows.Add(float64(result.RejectedCount))
+	w.appendSeconds.Observe(time.Since(startTime).Seconds())
+	return result, nil
+}
+
+type groupBatch struct {
+	group   row.GroupID
+	encoded []byte
+}
+
+func (w *Writer) commitBatches(ctx context.Context, batches []groupBatch) error {
+	switch len(batches) {
+	case 0:
+		return nil
+	case 1:
+		return w.commitBatch(ctx, batches[0])
+	}
+	var others errgroup.Group
+	for _, batch := range batches[1:] {
+		others.Go(func() error { return w.commitBatch(ctx, batch) })
+	}
+	return cmp.Or(w.commitBatch(ctx, batches[0]), others.Wait())
+}

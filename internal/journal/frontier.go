@@ -1,0 +1,218 @@
+package journal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// frontierHedgeDelay is how long a sequencer has before the replicas are asked too.
+	frontierHedgeDelay = 20 * time.Millisecond
+	// sealPollInterval is how often a frontier that is still unknown is looked up in the catalog.
+	sealPollInterval = 20 * time.Millisecond
+)
+
+// Frontier is a prefix of a shard that holds every batch committed before it was requested, and that survives the
+// seal. Prefix is empty if Err is set.
+type Frontier struct {
+	Prefix catalog.Prefix
+	Err    error
+}
+
+// GetFrontiers returns the frontier of each shard, in order. It keeps trying until each is certain or ctx ends.
+func (c *Client) GetFrontiers(ctx context.Context, shards []*catalog.Shard) []Frontier {
+	frontiers := make([]Frontier, len(shards))
+	generation := c.catalog.Current()
+	bySequencer := map[row.NodeID][]frontierTask{}
+	for index, shard := range shards {
+		var isClosed bool
+		if shard.Seal != nil {
+			frontiers[index].Prefix = *shard.Seal
+		} else if frontiers[index], isClosed = findSeal(generation, shard); !isClosed {
+			node := shard.Replicas[0].Node
+			bySequencer[node] = append(bySequencer[node], frontierTask{shard, &frontiers[index]})
+		}
+	}
+	var calls sync.WaitGroup
+	remainingCount := len(bySequencer)
+	for node, tasks := range bySequencer {
+		if remainingCount--; remainingCount > 0 {
+			calls.Go(func() { c.resolveBySequencer(ctx, node, tasks) })
+		} else {
+			c.resolveBySequencer(ctx, node, tasks)
+		}
+	}
+	calls.Wait()
+	return frontiers
+}
+
+type frontierTask struct {
+	shard  *catalog.Shard
+	result *Frontier
+}
+
+// findSeal returns the frontier of a shard that is closed in generation.
+func findSeal(generation *catalog.Generation, shard *catalog.Shard) (frontier Frontier, isClosed bool) {
+	if !generation.IsShardClosed(shard.Group, shard.ID) {
+		return Frontier{}, false
+	}
+	// The caller's generation has the shard unsealed, so it lacks this gap.
+	if int(shard.Group) < len(generation.Groups) {
+		for _, gap := range generation.Groups[shard.Group].Gaps {
+			if gap.Source == catalog.FormatShard(shard.ID) {
+				return Frontier{Err: failure.Errorf(failure.Missing, "shard %d may have lost rows: %s", shard.ID, gap.Cause)}, true
+			}
+		}
+	}
+	if sealed := generation.GetShard(shard.Group, shard.ID); sealed != nil {
+		return Frontier{Prefix: *sealed.Seal}, true
+	}
+	for _, retired := range generation.Retired {
+		if retired.Journal != nil {
+			for _, sealed := range retired.Journal.Shards {
+				if sealed.ID == shard.ID && sealed.Seal != nil {
+					return Frontier{Prefix: *sealed.Seal}, true
+				}
+			}
+		}
+	}
+	return Frontier{Err: failure.Errorf(failure.Missing, "shard %d was reclaimed by generation %d", shard.ID, generation.Number)}, true
+}
+
+// resolveBySequencer asks one node for the tails of its shards, and hedges to the replicas.
+func (c *Client) resolveBySequencer(ctx context.Context, node row.NodeID, tasks []frontierTask) {
+	request := &tailsRequest{make([]*catalog.Shard, len(tasks))}
+	for index, task := range tasks {
+		request.Shards[index] = task.shard
+	}
+	delay := frontierHedgeDelay
+	if !c.catalog.Current().IsUp(node) {
+		delay = 0
+	}
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hedgeDone := make(chan struct{})
+	hedge := time.AfterFunc(delay, func() {
+		defer close(hedgeDone)
+		c.resolveByReplicas(callCtx, tasks)
+		cancel()
+	})
+	response, err := callNode(callCtx, c, tailsMethod, node, request)
+	hasTails := err == nil && len(response.Prefixes) == len(tasks)
+	isHedged := !hedge.Stop()
+	if isHedged {
+		if hasTails {
+			cancel()
+		}
+		if <-hedgeDone; !hasTails {
+			return
+		}
+	}
+	var unresolved []frontierTask
+	for index, task := range tasks {
+		if hasTails && response.Prefixes[index] != nil {
+			*task.result = Frontier{Prefix: *response.Prefixes[index]}
+		} else if !isHedged || task.result.Err != nil {
+			unresolved = append(unresolved, task)
+		}
+	}
+	c.resolveByReplicas(ctx, unresolved)
+}
+
+func (c *Client) resolveByReplicas(ctx context.Context, tasks []frontierTask) {
+	var calls sync.WaitGroup
+	for _, task := range tasks {
+		calls.Go(func() { *task.result = c.waitForFrontier(ctx, task.shard) })
+	}
+	calls.Wait()
+}
+
+// waitForFrontier returns the frontier from the replicas or from the seal, whichever is known first.
+func (c *Client) waitForFrontier(ctx context.Context, shard *catalog.Shard) Frontier {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan Frontier, 1)
+	go func() {
+		var prefix catalog.Prefix
+		err := retryRounds(ctx, func(ctx context.Context) (err error) {
+			prefix, err = c.readLengths(ctx, shard)
+			return err
+		})
+		if err != nil {
+			err = failure.Errorf(failure.Unavailable, "shard %d has no quorum of trusted replicas and no seal: %w", shard.ID, err)
+		}
+		result <- Frontier{prefix, err}
+	}()
+	for poll := time.Tick(sealPollInterval); ; {
+		select {
+		case frontier := <-result:
+			return frontier
+		case <-poll:
+			if frontier, isClosed := findSeal(c.catalog.Current(), shard); isClosed {
+				return frontier
+			}
+		}
+	}
+}
+
+// readLengths returns the greatest length among a quorum of trusted replicas, once a quorum has acknowledged it.
+func (c *Client) readLengths(ctx context.Context, shard *catalog.Shard) (catalog.Prefix, error) {
+	lengths := make(chan reply[catalog.Prefix], len(shard.Replicas))
+	repairs := make(chan reply[lengthMessage], len(shard.Replicas))
+	for _, replica := range shard.Replicas {
+		startCall(ctx, c, lengthMethod, replica.Node, shard, lengths)
+	}
+	var (
+		answers     []reply[catalog.Prefix] // in ascending order of length
+		target      catalog.Prefix
+		repairCount int
+		errs        []error
+	)
+	quorum := getQuorum(shard)
+	for pendingCount := len(shard.Replicas); pendingCount > 0; pendingCount-- {
+		select {
+		case <-ctx.Done():
+			return catalog.Prefix{}, errors.Join(append(errs, ctx.Err())...)
+		case repair := <-repairs:
+			if repair.err != nil {
+				errs = append(errs, repair.err)
+			} else if repairCount--; repairCount == 0 {
+				return target, nil
+			}
+		case answer := <-lengths:
+			if answer.err != nil {
+				errs = append(errs, answer.err)
+				continue
+			}
+			answers = append(answers, answer)
+			slices.SortFunc(answers, func(a, b reply[catalog.Prefix]) int { return cmp.Compare(a.response.Length, b.response.Length) })
+			if len(answers) < quorum {
+				continue
+			}
+			// The shortest replicas are the quorum. If the longest have its greatest length too, no repair is needed.
+			greatest := *answers[quorum-1].response
+			if answers[len(answers)-quorum].response.Length >= greatest.Length {
+				return greatest, nil
+			}
+			if len(answers) > quorum {
+				continue
+			}
+			target = greatest
+			for _, lagging := range answers {
+				if lagging.response.Length < target.Length {
+					startCall(ctx, c, readRepairMethod, lagging.node, &prefixRequest{shard, target.Length}, repairs)
+					repairCount, pendingCount = repairCount+1, pendingCount+1
+				}
+			}
+		}
+	}
+	return catalog.Prefix{}, errors.Join(errs...)
+}

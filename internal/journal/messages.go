@@ -1,0 +1,120 @@
+package journal
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+var (
+	appendMethod    = rpc.Method[dataMessage, lengthMessage]{Name: "journal.append", Class: rpc.ClassAppend}
+	replicateMethod = rpc.Method[dataMessage, lengthMessage]{Name: "journal.replicate", Class: rpc.ClassAppend}
+
+	tailsMethod      = rpc.Method[tailsRequest, tailsResponse]{Name: "journal.tails", Class: rpc.ClassQuery}
+	lengthMethod     = rpc.Method[catalog.Shard, catalog.Prefix]{Name: "journal.length", Class: rpc.ClassQuery}
+	readRepairMethod = rpc.Method[prefixRequest, lengthMessage]{Name: "journal.read-repair", Class: rpc.ClassQuery}
+
+	fenceMethod = rpc.Method[catalog.Shard, fenceResponse]{Name: "journal.fence", Class: rpc.ClassControl}
+	copyMethod  = rpc.Method[prefixRequest, catalog.Prefix]{Name: "journal.copy", Class: rpc.ClassControl}
+
+	// A page waits for read repair, so its fetches do not queue behind bulk transfers.
+	queryFetchMethod = fetchMethod{Name: "journal.fetch", Class: rpc.ClassQuery}
+	bulkFetchMethod  = fetchMethod{Name: "journal.fetch", Class: rpc.ClassBulk}
+)
+
+type fetchMethod = rpc.Method[fetchRequest, recordsMessage]
+
+type tailsRequest struct{ Shards []*catalog.Shard }
+
+// tailsResponse has one element per shard: its committed tail, or nil if the sequencer cannot commit it.
+type tailsResponse struct{ Prefixes []*catalog.Prefix }
+
+// prefixRequest asks a replica to fetch what it lacks of the first Length batches.
+type prefixRequest struct {
+	Shard  *catalog.Shard
+	Length uint32
+}
+
+type fenceResponse struct {
+	Prefix    catalog.Prefix
+	IsTrusted bool
+	// MayBeTruncated means that the replica may have acknowledged more than Prefix.
+	MayBeTruncated bool
+	// IsDamaged means that a record within Prefix is known to be unreadable.
+	IsDamaged bool
+}
+
+type fetchRequest struct {
+	Shard    row.ShardID
+	From, To uint32
+}
+
+// dataMessage carries one batch to the sequencer, or records from Offset on to a follower.
+type dataMessage struct {
+	Shard  catalog.Shard
+	Offset uint32
+	Data   []byte
+	// replicaStorage saves the allocation of Shard.Replicas.
+	replicaStorage [3]catalog.Replica
+}
+
+func (m *dataMessage) AppendBinary(dst []byte) ([]byte, error) {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(m.Shard.ID)), uint64(m.Shard.Group))
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(m.Offset)), uint64(len(m.Shard.Replicas)))
+	for _, replica := range m.Shard.Replicas {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(replica.Node)), uint64(replica.Incarnation))
+	}
+	return append(dst, m.Data...), nil
+}
+
+func (m *dataMessage) UnmarshalBinary(data []byte) error {
+	reader := row.Reader{Rest: data}
+	readNumber := func(limit uint64) uint64 {
+		number := reader.ReadUvarint()
+		reader.Failed = reader.Failed || number > limit
+		return min(number, limit)
+	}
+	m.Shard = catalog.Shard{
+		ID: row.ShardID(reader.ReadUvarint()), Group: row.GroupID(readNumber(math.MaxUint16)), Replicas: m.replicaStorage[:0],
+	}
+	m.Offset = uint32(readNumber(math.MaxUint32))
+	for range readNumber(math.MaxUint8) {
+		m.Shard.Replicas = append(m.Shard.Replicas,
+			catalog.Replica{Node: row.NodeID(readNumber(math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
+	}
+	if m.Data = reader.Rest; reader.Failed {
+		return failure.Errorf(failure.Corrupt, "message of %d bytes has a malformed shard descriptor", len(data))
+	}
+	return nil
+}
+
+// lengthMessage reports a committed or synced length.
+type lengthMessage struct{ Length uint32 }
+
+func (m *lengthMessage) AppendBinary(dst []byte) ([]byte, error) {
+	return binary.LittleEndian.AppendUint32(dst, m.Length), nil
+}
+
+func (m *lengthMessage) UnmarshalBinary(data []byte) error {
+	if len(data) != 4 {
+		return failure.Errorf(failure.Corrupt, "length message has %d bytes, expected 4", len(data))
+	}
+	m.Length = binary.LittleEndian.Uint32(data)
+	return nil
+}
+
+// recordsMessage holds consecutive records in their file format.
+type recordsMessage struct{ Records []byte }
+
+func (m *recordsMessage) AppendBinary(dst []byte) ([]byte, error) {
+	return append(dst, m.Records...), nil
+}
+
+func (m *recordsMessage) UnmarshalBinary(data []byte) error {
+	m.Records = data
+	return nil
+}

@@ -1,0 +1,131 @@
+package journal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// inFlightTimeout is how long a read waits for committed batches that this replica has not yet synced.
+const inFlightTimeout = 100 * time.Millisecond
+
+// ReadBatches visits exactly the batches [from, to) of the local copy, or fails with Missing or Corrupt. It holds no
+// lock during I/O or visit. batch is valid only during visit.
+func (s *Store) ReadBatches(ctx context.Context, shard row.ShardID, from, to uint32, visit func(offset uint32, batch []byte) error) error {
+	if from >= to {
+		return nil
+	}
+	r, err := s.getReadableReplica(ctx, shard)
+	if err != nil {
+		return err
+	}
+	index := r.waitForSynced(ctx, to)
+	if index.getLength() < to {
+		return s.newMissingError(shard, index.getLength())
+	}
+	buffer, ok := s.readBuffers.Get().(*[]byte)
+	if !ok {
+		buffer = new([]byte)
+	}
+	defer func() {
+		if cap(*buffer) <= 2*maxChunkSize {
+			s.readBuffers.Put(buffer)
+		}
+	}()
+	for from < to {
+		if err := ctx.Err(); err != nil {
+			return failure.Errorf(failure.Unavailable, "read shard %d at offset %d: %w", shard, from, err)
+		}
+		end := index.getChunkEnd(from, to)
+		if *buffer, err = r.readChunk(*buffer, index, from, end); err != nil {
+			if s.findReplica(shard) == nil {
+				return s.newMissingError(shard, from)
+			}
+			return err
+		}
+		for records := *buffer; from < end; from++ {
+			size := index.getStartByte(from+1) - index.getStartByte(from)
+			if err := visit(from, records[recordHeaderSize:size:size]); err != nil {
+				return err
+			}
+			records = records[size:]
+		}
+	}
+	return nil
+}
+
+// handleFetch returns at least one and at most a chunk of the requested records.
+func (s *Store) handleFetch(ctx context.Context, request *fetchRequest) (*recordsMessage, error) {
+	r, err := s.getReadableReplica(ctx, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	index := r.getSynced()
+	to := min(request.To, index.getLength())
+	if request.From >= to {
+		return nil, s.newMissingError(request.Shard, request.From)
+	}
+	records, err := r.readChunk(nil, index, request.From, index.getChunkEnd(request.From, to))
+	if len(records) == 0 {
+		return nil, err
+	}
+	return &recordsMessage{records}, nil
+}
+
+func (s *Store) getReadableReplica(ctx context.Context, shard row.ShardID) (*replica, error) {
+	r := s.findReplica(shard)
+	if r == nil {
+		return nil, s.newMissingError(shard, 0)
+	}
+	return r, r.recoverFile(ctx)
+}
+
+func (s *Store) newMissingError(shard row.ShardID, offset uint32) error {
+	return failure.Errorf(failure.Missing, "node %d does not hold offset %d of shard %d", s.Self.Node, offset, shard)
+}
+
+// waitForSynced returns the durable records, after a short wait if there are fewer than length and more can arrive.
+func (r *replica) waitForSynced(ctx context.Context, length uint32) recordIndex {
+	if r.getSynced().getLength() < length {
+		ctx, cancel := context.WithTimeout(ctx, inFlightTimeout)
+		defer cancel()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for r.refusal == nil && r.acknowledgedLength < length {
+			if r.progress.wait(ctx, &r.mutex) != nil {
+				break
+			}
+		}
+	}
+	return r.getSynced()
+}
+
+// readChunk reads and verifies the records [from, to) of index into buffer's memory. If one is unreadable, it records
+// the damage, and returns the records before it with Corrupt.
+func (r *replica) readChunk(buffer []byte, index recordIndex, from, to uint32) ([]byte, error) {
+	startByte := index.getStartByte(from)
+	size := int(index.getStartByte(to) - startByte)
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	readSize, err := r.file.readAt(buffer, startByte)
+	if err != nil {
+		return nil, err
+	}
+	count, validSize := measureRecords(buffer[:readSize], r.getPosition(from))
+	if count == to-from && validSize == size {
+		return buffer, nil
+	}
+	r.markDamaged(from + count)
+	return buffer[:validSize], newCorruptError(r.getPosition(from + count))
+}
+
+func (r *replica) markDamaged(offset uint32) {
+	for previous := r.firstDamage.Load(); offset < previous; previous = r.firstDamage.Load() {
+		if r.firstDamage.CompareAndSwap(previous, offset) {
+			r.store.damageCount.Inc()
+			r.store.Logger.Warn("journal file is damaged", "shard", r.id, "offset", offset)
+		}
+	}
+}

@@ -1,0 +1,283 @@
+// Package journal stores and replicates shards, the single-writer logs that make up a journal.
+//
+// A Store holds one node's replicas. A Client appends to shards, finds their frontiers and seals them. A shard has one
+// sequencer for life and is never overwritten, so an offset has one possible content, and replicas differ only in
+// length. docs/formats/journal.md describes the files, and journal/shard-protocol.md the reasons for the rules.
+package journal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+const (
+	probeName     = directory + "/probe"
+	probeSize     = 256 << 10
+	probeInterval = time.Second
+)
+
+// Catalog provides the node's newest generation.
+type Catalog interface {
+	// Current never blocks and never returns nil.
+	Current() *catalog.Generation
+}
+
+// Config holds the dependencies of a Store. Logger and Registerer may be nil.
+type Config struct {
+	FS         vfs.FS
+	Endpoint   *rpc.Endpoint
+	Catalog    Catalog
+	Self       catalog.Replica
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Usage describes a node's journal files.
+type Usage struct {
+	Bytes int64
+	// IsFailing means that a write or sync has failed, and no probe of the disk has succeeded since.
+	IsFailing bool
+}
+
+// Store holds the shard replicas of one node.
+type Store struct {
+	Config
+	client      *Client
+	manifest    manifestWriter
+	readBuffers sync.Pool
+	isFailing   atomic.Bool
+
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex // orders the creation of replicas against deletion and Close
+	replicas sync.Map   // row.ShardID to *replica
+
+	syncSeconds prometheus.Histogram
+	damageCount prometheus.Counter
+}
+
+// Open recovers the node's journal files and starts serving its replicas.
+func Open(config Config) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	stored, err := readManifest(config.FS)
+	if err != nil {
+		return nil, fmt.Errorf("open journals: %w", err)
+	}
+	files, err := listShardFiles(config.FS)
+	if err != nil {
+		return nil, fmt.Errorf("open journals: %w", err)
+	}
+	metrics := promauto.With(config.Registerer)
+	s := &Store{
+		Config: config,
+		client: NewClient(config.Endpoint, config.Catalog),
+		manifest: manifestWriter{
+			fs: config.FS, initial: stored.advanceTo(config.Self.Incarnation), writeLock: newIOLock(), isDurable: map[row.ShardID]bool{},
+		},
+		syncSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "tollway_journal_sync_seconds", Help: "Time to write and sync one group of journal records.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+		}),
+		damageCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tollway_journal_damage_total", Help: "Detections of damaged records in journal files.",
+		}),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, id := range stored.shards {
+		s.manifest.isDurable[id] = true
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(files, stored.shards...)))) {
+		r := newReplica(s, id, false)
+		r.needsRecovery.Store(true)
+		s.replicas.Store(id, r)
+		if err := r.recoverFile(s.ctx); errors.Is(err, errUnsupportedVersion) {
+			return nil, errors.Join(err, s.Close())
+		} else if err != nil {
+			s.Logger.Warn("journal recovery is deferred until the shard is used", "shard", id, "error", err)
+		}
+	}
+	// A node with a full disk still serves what it has. It acknowledges nothing until it has written the manifest.
+	if err := s.manifest.writeManifest(); err != nil {
+		s.Logger.Error("cannot write the journal manifest", "error", err)
+		s.markFailing()
+	}
+	s.registerHandlers()
+	return s, nil
+}
+
+func (s *Store) findReplica(id row.ShardID) *replica {
+	value, _ := s.replicas.Load(id)
+	r, _ := value.(*replica)
+	return r
+}
+
+func (s *Store) listReplicas() iter.Seq[*replica] {
+	return func(yield func(*replica) bool) {
+		s.replicas.Range(func(_, value any) bool { return yield(value.(*replica)) })
+	}
+}
+
+// getReplica returns the local replica of shard, and creates it in memory if necessary. The shard may be newer than
+// the local catalog.
+func (s *Store) getReplica(shard *catalog.Shard) (*replica, error) {
+	if shard == nil {
+		return nil, failure.Errorf(failure.InvalidRequest, "request names no shard")
+	}
+	named, isReplica := shard.GetReplica(s.Self.Node)
+	if !isReplica {
+		return nil, failure.Errorf(failure.Fenced, "node %d is not a replica of shard %d", s.Self.Node, shard.ID)
+	}
+	if named.Incarnation > s.Self.Incarnation {
+		return nil, failure.Errorf(failure.Fenced, "shard %d names incarnation %d of node %d, but this process is incarnation %d",
+			shard.ID, named.Incarnation, s.Self.Node, s.Self.Incarnation)
+	}
+	if r := s.findReplica(shard.ID); r != nil {
+		return r, nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r := s.findReplica(shard.ID); r != nil {
+		return r, nil
+	}
+	if s.ctx.Err() != nil {
+		return nil, failure.Errorf(failure.Unavailable, "journal store of node %d is closed", s.Self.Node)
+	}
+	// A replica leaves the map only after it is dead in Current, so a late message cannot create it again.
+	if generation := s.Catalog.Current(); generation.IsShardClosed(shard.Group, shard.ID) && generation.IsShardDead(shard.ID) {
+		return nil, failure.Errorf(failure.Fenced, "shard %d is reclaimed", shard.ID)
+	}
+	r := newReplica(s, shard.ID, named == s.Self)
+	if shard.Replicas[0] == s.Self {
+		r.sequencer = newSequencer(r, shard)
+	}
+	s.replicas.Store(shard.ID, r)
+	return r, nil
+}
+
+// Reconcile creates the files of this node's new shards, stops sealed shards and deletes dead ones. It waits for the
+// disk. What fails is retried by the next call.
+func (s *Store) Reconcile(generation *catalog.Generation) {
+	var creations sync.WaitGroup
+	isServing := map[row.ShardID]bool{}
+	for shard := range generation.Shards() {
+		named, isReplica := shard.GetReplica(s.Self.Node)
+		if !isReplica {
+			continue
+		}
+		isServing[shard.ID] = true
+		r := s.findReplica(shard.ID)
+		switch {
+		case shard.Seal != nil && r != nil:
+			r.fence("it is sealed")
+		case shard.Seal == nil && named == s.Self && (r == nil || r.file.size.Load() == 0):
+			creations.Go(func() { s.createFile(shard) })
+		}
+	}
+	creations.Wait()
+	for r := range s.listReplicas() {
+		if isServing[r.id] || r.id > generation.LastShard {
+			continue
+		}
+		r.fence("it is sealed")
+		if generation.IsShardDead(r.id) && s.Catalog.Current().IsShardDead(r.id) {
+			s.deleteReplica(r)
+		}
+	}
+}
+
+func (s *Store) createFile(shard *catalog.Shard) {
+	if r, err := s.getTrustedReplica(shard); err == nil {
+		_ = r.withFile(s.ctx, func() error { return r.prepareFile(shard) }) // It logs a failure, and the first append retries.
+	}
+}
+
+func (s *Store) deleteReplica(r *replica) {
+	if r.fileLock.acquire(s.ctx) != nil {
+		return
+	}
+	defer r.fileLock.release()
+	r.isClosed = true
+	if err := r.file.remove(); err != nil {
+		s.Logger.Warn("cannot delete a journal file", "shard", r.id, "error", err)
+		return
+	}
+	s.manifest.removeShard(r.id)
+	s.replicas.Delete(r.id)
+}
+
+// GetUsage returns the size of the journal files and the health of their disk.
+func (s *Store) GetUsage() Usage {
+	usage := Usage{IsFailing: s.isFailing.Load()}
+	for r := range s.listReplicas() {
+		usage.Bytes += r.file.size.Load()
+	}
+	return usage
+}
+
+// reportWriteError marks the disk as failing and adds context to err, unless err is nil.
+func (s *Store) reportWriteError(shard row.ShardID, err error) error {
+	if err == nil {
+		return nil
+	}
+	if s.markFailing() {
+		s.Logger.Error("cannot write a journal file", "shard", shard, "error", err)
+	}
+	return failure.Errorf(failure.Unavailable, "write shard %d on node %d: %w", shard, s.Self.Node, err)
+}
+
+// markFailing sets IsFailing until a probe succeeds. Appends cannot clear it, since placement avoids a failing node.
+func (s *Store) markFailing() (hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil || s.isFailing.Swap(true) {
+		return false
+	}
+	s.goroutines.Go(func() {
+		for sleep(s.ctx, probeInterval) == nil {
+			if vfs.WriteFileAtomically(s.FS, probeName, make([]byte, probeSize)) == nil && s.FS.Remove(probeName) == nil {
+				s.Logger.Info("journal writes work again")
+				s.isFailing.Store(false)
+				return
+			}
+		}
+	})
+	return true
+}
+
+// Close fences every replica, waits for writes in progress, and closes the files.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	for r := range s.listReplicas() {
+		r.fence("the node is stopping")
+	}
+	s.goroutines.Wait()
+	for r := range s.listReplicas() {
+		_ = r.withFile(context.Background(), func() error { // It fails only if the file is closed already.
+			r.isClosed = true
+			r.file.close()
+			return nil
+		})
+	}
+	return nil
+}
