@@ -1,0 +1,88 @@
+package segment
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/column"
+)
+
+// block is the decoded header of a block frame, with the columns decoded so far. It is safe for concurrent use.
+type block struct {
+	layout
+	times       []int64
+	indexes     []uint32
+	originCodes []uint16
+	extents     []extent
+	decoded     []atomic.Pointer[column.Column]
+}
+
+// readColumnExtents reads the column directory that starts the header of the block f. It returns nil and sets
+// decoder.Failed unless the columns cover the frame's data exactly.
+func readColumnExtents(decoder *column.Decoder, f *frame) []extent {
+	extents := make([]extent, decoder.ReadCount(len(decoder.Rest)/9))
+	offset := f.header.getEnd()
+	for index := range extents {
+		size := uint32(decoder.ReadCount(int(f.dataSize)))
+		if len(decoder.Rest) < 8 {
+			decoder.Failed = true
+			return nil
+		}
+		extents[index], decoder.Rest = extent{offset, size, binary.LittleEndian.Uint64(decoder.Rest)}, decoder.Rest[8:]
+		offset += int64(size)
+	}
+	if offset != f.getEnd() {
+		decoder.Failed = true
+		return nil
+	}
+	return extents
+}
+
+// readTimes reads the row times that follow the column directory. It returns nil unless they are sorted.
+func readTimes(decoder *column.Decoder) []int64 {
+	numbers := decoder.ReadIntegers(decoder.ReadCount(maxBlockRows))
+	times := make([]int64, len(numbers))
+	for index, number := range numbers {
+		if times[index] = int64(number); index > 0 && times[index] < times[index-1] {
+			return nil
+		}
+	}
+	return times
+}
+
+// decodeBlock decodes the header of the block f, after its prefix. It returns nil if encoded is malformed.
+func decodeBlock(encoded []byte, f *frame, d *dictionary) *block {
+	decoder := column.NewDecoder(encoded)
+	defer decoder.Release()
+	b := &block{extents: readColumnExtents(decoder, f), times: readTimes(decoder)}
+	rowCount := len(b.times)
+	if rowCount == 0 || !b.build(decoder.ReadIntegers(rowCount), &d.fieldTable) || len(b.columns) != len(b.extents) {
+		return nil
+	}
+	b.originCodes, b.indexes = make([]uint16, rowCount), make([]uint32, rowCount)
+	for rowIndex, code := range decoder.ReadIntegers(rowCount) {
+		if code >= uint64(len(d.origins)) {
+			return nil
+		}
+		b.originCodes[rowIndex] = uint16(code)
+	}
+	previousIndexes := make([]uint32, len(d.origins))
+	for rowIndex, zigzag := range decoder.ReadIntegers(rowCount) {
+		previous := &previousIndexes[b.originCodes[rowIndex]]
+		*previous += uint32(zigzag>>1 ^ -(zigzag & 1))
+		if b.indexes[rowIndex] = *previous; *previous >= row.MaxRequestRows {
+			return nil
+		}
+	}
+	if !decoder.IsComplete() {
+		return nil
+	}
+	b.decoded = make([]atomic.Pointer[column.Column], len(b.columns))
+	return b
+}
+
+// getMemorySize returns the number of bytes that the block occupies without its decoded columns.
+func (b *block) getMemorySize() int {
+	return 256 + 18*len(b.times) + 32*cap(b.shapes) + 8*b.runCount + 48*len(b.columns)
+}

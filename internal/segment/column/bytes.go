@@ -1,0 +1,95 @@
+package column
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Codecs of a byte stream.
+const (
+	codecRaw = iota
+	codecS2
+	codecZstd
+)
+
+const (
+	minCompressedLength = 128
+	zstdBlockSize       = 64 << 10
+	zstdWindowSize      = 512 << 10
+	// decodeMargin is the spare output capacity that lets the zstd decoder copy in whole words.
+	decodeMargin = 64
+)
+
+// zstdDecoder is a pool of decoding states. It is created at initialization because it contains a channel, which
+// must not belong to one testing/synctest bubble. NewReader fails only on invalid options.
+var zstdDecoder, _ = zstd.NewReader(nil,
+	zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxStreamSize+decodeMargin))
+
+// AppendBytes appends a stream that holds data, compressed if that saves at least a sixteenth.
+func (e *Encoder) AppendBytes(dst, data []byte) []byte {
+	if len(data) < minCompressedLength {
+		return appendRawBytes(dst, data)
+	}
+	codec := byte(codecZstd)
+	if e.IsFast {
+		codec, e.compressed = codecS2, s2.Encode(resize(e.compressed, s2.MaxEncodedLen(len(data))), data)
+		e.Pacer.AddWork(len(data))
+	} else if e.compressZstd(data) != nil {
+		return appendRawBytes(dst, data)
+	}
+	if len(e.compressed) > len(data)-len(data)/16 {
+		return appendRawBytes(dst, data)
+	}
+	return row.AppendBytes(binary.AppendUvarint(append(dst, codec), uint64(len(data))), e.compressed)
+}
+
+func appendRawBytes(dst, data []byte) []byte { return row.AppendBytes(append(dst, codecRaw), data) }
+
+// compressZstd sets e.compressed. It uses the streaming interface so that it can yield between zstd blocks.
+func (e *Encoder) compressZstd(data []byte) (err error) {
+	if e.zstd == nil {
+		e.zstd, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(zstdWindowSize), zstd.WithAllLitEntropyCompression(true))
+		if err != nil {
+			return err
+		}
+	}
+	output := bytes.NewBuffer(e.compressed[:0])
+	e.zstd.ResetContentSize(output, int64(len(data)))
+	for chunk := range slices.Chunk(data, zstdBlockSize) {
+		if _, err := e.zstd.Write(chunk); err != nil {
+			return err
+		}
+		e.Pacer.AddWork(4 * len(chunk))
+	}
+	err = e.zstd.Close()
+	e.compressed = output.Bytes()
+	return err
+}
+
+// ReadByteStream reads a stream that AppendBytes wrote into a new slice.
+func (d *Decoder) ReadByteStream() []byte {
+	codec := d.ReadCount(codecZstd)
+	if codec == codecRaw {
+		return slices.Clone(d.ReadBytes())
+	}
+	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
+	data := make([]byte, 0, size+decodeMargin)
+	var err error
+	if codec == codecZstd {
+		data, err = zstdDecoder.DecodeAll(compressed, data)
+	} else if storedSize, _ := s2.DecodedLen(compressed); storedSize == size {
+		data, err = s2.Decode(data[:size], compressed)
+	}
+	if err != nil || len(data) != size {
+		d.fail()
+		return nil
+	}
+	return data
+}

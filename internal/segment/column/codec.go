@@ -1,0 +1,80 @@
+// Package column encodes the typed columns of a part, and the integer and byte streams that they consist of.
+// docs/formats/part.md specifies the bytes.
+package column
+
+import (
+	"sync"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// MaxStreamSize bounds the decoded size of a byte stream, so that malformed input cannot cause a large allocation.
+const MaxStreamSize = 8 << 20
+
+// Encoder holds the reusable memory for encoding. It is not safe for concurrent use.
+type Encoder struct {
+	// IsFast selects the codecs for data that stays in memory: S2, and no entropy coding.
+	IsFast bool
+	Pacer  *pacing.Pacer
+
+	huffman    huff0.Scratch
+	zstd       *zstd.Encoder
+	compressed []byte
+	plane      []byte
+	residuals  []uint64
+	integers   []uint64
+	table      []uint16
+	entries    []Span
+	codes      []uint16
+	column     Column
+}
+
+// Decoder reads streams. After the first malformed one Failed is set and every read returns nil.
+type Decoder struct {
+	row.Reader
+	huffman  huff0.Scratch
+	plane    []byte
+	integers []uint64
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}
+
+// NewDecoder returns a pooled decoder of encoded. No result of the decoder aliases encoded.
+func NewDecoder(encoded []byte) *Decoder {
+	d := decoderPool.Get().(*Decoder)
+	d.Reader = row.Reader{Rest: encoded}
+	return d
+}
+
+// Release returns the decoder to the pool.
+func (d *Decoder) Release() {
+	d.Rest = nil
+	decoderPool.Put(d)
+}
+
+// IsComplete reports whether all input was read and was well formed.
+func (d *Decoder) IsComplete() bool { return !d.Failed && len(d.Rest) == 0 }
+
+// ReadCount reads an unsigned varint that is malformed if it exceeds limit.
+func (d *Decoder) ReadCount(limit int) int {
+	count := d.ReadUvarint()
+	if count > uint64(limit) {
+		d.fail()
+		return 0
+	}
+	return int(count)
+}
+
+func (d *Decoder) fail() { d.Reader = row.Reader{Failed: true} }
+
+// resize returns a slice of the length with unspecified content, reusing buffer if it is large enough.
+func resize[T any](buffer []T, length int) []T {
+	if length > cap(buffer) {
+		return make([]T, length, max(length, 2*cap(buffer)))
+	}
+	return buffer[:length]
+}

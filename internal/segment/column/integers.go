@@ -1,0 +1,162 @@
+package column
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/klauspost/compress/huff0"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// deltaFlag is added to the plane count of a stream that holds differences.
+	deltaFlag = 16
+	// minHuffmanLength is the plane length below which a Huffman table does not pay for itself.
+	minHuffmanLength = 64
+)
+
+// AppendIntegers appends a stream of numbers, whose count the decoder must know. It stores the numbers or their
+// differences, less the minimum and divided by the common divisor, as one Huffman-coded plane per byte.
+func (e *Encoder) AppendIntegers(dst []byte, numbers []uint64) []byte {
+	if len(numbers) == 0 {
+		return dst
+	}
+	first := int64(numbers[0])
+	low, high, previous := first, first, first
+	lowDelta, highDelta := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, unsigned := range numbers[1:] {
+		number := int64(unsigned)
+		low, high = min(low, number), max(high, number)
+		lowDelta, highDelta = min(lowDelta, number-previous), max(highDelta, number-previous)
+		previous = number
+	}
+	e.residuals = resize(e.residuals, len(numbers))
+	residuals, spread, flags := e.residuals, uint64(high-low), 0
+	if uint64(highDelta-lowDelta) < spread {
+		residuals, low, spread, flags = residuals[1:], lowDelta, uint64(highDelta-lowDelta), deltaFlag
+		for index := range residuals {
+			residuals[index] = numbers[index+1] - numbers[index] - uint64(low)
+		}
+	} else {
+		for index, number := range numbers {
+			residuals[index] = number - uint64(low)
+		}
+	}
+	divisor := divideByCommonDivisor(residuals, spread)
+	planeCount := (bits.Len64(spread/divisor) + 7) / 8
+	dst = binary.AppendVarint(append(dst, byte(flags+planeCount)), low)
+	if flags == deltaFlag {
+		dst = binary.AppendVarint(dst, first)
+	}
+	if planeCount > 0 {
+		dst = binary.AppendUvarint(dst, divisor)
+	}
+	e.plane = resize(e.plane, len(residuals))
+	for planeIndex := range planeCount {
+		plane, shift := e.plane[:len(residuals)], uint(8*planeIndex)&63
+		for index, residual := range residuals {
+			plane[index] = byte(residual >> shift)
+		}
+		dst = row.AppendBytes(dst, e.compressPlane(plane))
+	}
+	e.Pacer.AddWork(len(numbers) * (2 + 2*planeCount))
+	return dst
+}
+
+// divideByCommonDivisor divides residuals by their greatest common divisor, which it returns. largest is their maximum.
+func divideByCommonDivisor(residuals []uint64, largest uint64) uint64 {
+	divisor := largest
+	for _, residual := range residuals {
+		if divisor <= 1 {
+			break
+		}
+		for remainder := residual % divisor; remainder != 0; {
+			divisor, remainder = remainder, divisor%remainder
+		}
+	}
+	if divisor <= 1 {
+		return 1
+	}
+	for index := range residuals {
+		residuals[index] /= divisor
+	}
+	return divisor
+}
+
+// compressPlane returns the plane itself, the one byte that it repeats, or its Huffman coding.
+func (e *Encoder) compressPlane(plane []byte) []byte {
+	if string(plane[1:]) == string(plane[:len(plane)-1]) {
+		return plane[:1]
+	}
+	if e.IsFast || len(plane) < minHuffmanLength {
+		return plane
+	}
+	e.huffman.Reuse, e.huffman.WantLogLess = huff0.ReusePolicyNone, 4
+	compressed, _, err := huff0.Compress4X(plane, &e.huffman)
+	if err != nil || len(compressed) >= len(plane) {
+		return plane
+	}
+	return compressed
+}
+
+// ReadIntegers reads a stream of count numbers. The result is valid until the next call.
+func (d *Decoder) ReadIntegers(count int) []uint64 {
+	d.integers = resize(d.integers, count)
+	if d.readIntegersInto(d.integers); d.Failed {
+		return nil
+	}
+	return d.integers
+}
+
+func (d *Decoder) readIntegersInto(numbers []uint64) {
+	if len(numbers) == 0 {
+		return
+	}
+	flags := d.ReadCount(deltaFlag + 8)
+	planeCount, low, divisor, residuals := flags%deltaFlag, uint64(d.ReadVarint()), uint64(1), numbers
+	if flags >= deltaFlag {
+		numbers[0], residuals = uint64(d.ReadVarint()), numbers[1:]
+	}
+	if planeCount > 0 {
+		divisor = d.ReadUvarint()
+	}
+	for index := range residuals {
+		residuals[index] = low
+	}
+	for planeIndex := range planeCount {
+		plane, weight := d.readPlane(len(residuals)), divisor<<(8*planeIndex)
+		for index := range residuals[:len(plane)] {
+			residuals[index] += uint64(plane[index]) * weight
+		}
+	}
+	if flags >= deltaFlag {
+		var sum uint64
+		for index, delta := range numbers {
+			sum += delta
+			numbers[index] = sum
+		}
+	}
+}
+
+func (d *Decoder) readPlane(length int) []byte {
+	stored := d.ReadBytes()
+	if len(stored) == length {
+		return stored
+	}
+	d.plane = resize(d.plane, length)
+	if len(stored) == 1 {
+		for index := range d.plane {
+			d.plane[index] = stored[0]
+		}
+		return d.plane
+	}
+	if _, streams, err := huff0.ReadTable(stored, &d.huffman); err == nil && length >= minHuffmanLength {
+		if plane, err := d.huffman.Decoder().Decompress4X(d.plane[:0:length], streams); err == nil && len(plane) == length {
+			return plane
+		}
+	}
+	d.fail()
+	return nil
+}

@@ -1,0 +1,191 @@
+package segment
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// A cursor filters rows in windows that grow, so that a source from which a page takes few rows costs little.
+const (
+	firstWindowRows = 16
+	windowGrowth    = 4
+)
+
+// cursor iterates over the matches of one part in scan order.
+type cursor struct {
+	// bound is where the cursor's remaining rows start: an inclusive lower bound, or when descending an exclusive
+	// upper bound. If hasMatch is set, it is exact.
+	bound                 row.Key
+	hasMatch, isExhausted bool
+	sourceIndex           int
+
+	// part is set from run, if there is one, when the merge first reaches the cursor.
+	part *Part
+	run  *journalRun
+	// offsetLimit is the first batch offset that the source excludes.
+	offsetLimit uint64
+	*partScan
+}
+
+// partScan is the state of a cursor that the merge has reached.
+type partScan struct {
+	reader    partReader
+	evaluator evaluator
+	// candidates has an element for each block, which is false if the block cannot match.
+	candidates []bool
+	// blocks holds the blocks not yet entered, and rows the current block's rows not yet filtered.
+	blocks, rows indexRange
+	windowRows   int
+	window       []uint16
+	// matches holds the last window's remaining matches, in scan order.
+	matches []uint16
+}
+
+// indexRange is the half-open interval [start, end).
+type indexRange struct{ start, end int }
+
+func (r indexRange) isEmpty() bool { return r.start >= r.end }
+
+// getNext returns the index that a scan visits next.
+func (r indexRange) getNext(descending bool) int {
+	if descending {
+		return r.end - 1
+	}
+	return r.start
+}
+
+// takeNext removes and returns up to count indexes that a scan visits next.
+func (r *indexRange) takeNext(count int, descending bool) indexRange {
+	if count = min(count, r.end-r.start); descending {
+		r.end -= count
+		return indexRange{r.end, r.end + count}
+	}
+	r.start += count
+	return indexRange{r.start - count, r.start}
+}
+
+func (p *Part) addCursors(s *scanner, sourceIndex int) {
+	s.addCursor(cursor{sourceIndex: sourceIndex, part: p, offsetLimit: math.MaxUint64}, p.info.Summary.MinTime, p.info.Summary.MaxTime)
+}
+
+// raiseBound moves the bound in scan order, given that the next rows have times from minTime to maxTime.
+func (c *cursor) raiseBound(s *scanner, minTime, maxTime int64) {
+	if s.Descending && maxTime < c.bound.Time {
+		c.bound = row.Key{Time: maxTime + 1}
+	} else if !s.Descending && minTime > c.bound.Time {
+		c.bound = row.Key{Time: minTime}
+	}
+}
+
+// advance does one step of work on a cursor without a match: it opens the part, or filters one window of rows.
+func (c *cursor) advance(s *scanner) (err error) {
+	if c.partScan == nil {
+		err = c.openPart(s)
+	} else {
+		err = c.filterWindow(s)
+	}
+	if err == nil {
+		s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
+		c.updateBound(s)
+	}
+	return err
+}
+
+func (c *cursor) openPart(s *scanner) (err error) {
+	if c.run != nil {
+		if c.part, err = c.run.loadPart(&s.pacer); err != nil {
+			return err
+		}
+	}
+	c.partScan = &partScan{
+		reader:     partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer},
+		evaluator:  evaluator{expression: s.Filter},
+		candidates: make([]bool, len(c.part.blocks)),
+		windowRows: firstWindowRows,
+	}
+	if c.blocks.start, err = c.reader.findBlock(s.Range.Low); err != nil {
+		return err
+	}
+	if c.blocks.end, err = c.reader.findBlock(s.Range.High); err != nil {
+		return err
+	}
+	if end := c.blocks.end; end < len(c.part.blocks) && s.Range.OverlapsTimes(c.part.blocks[end].minTime, c.part.blocks[end].maxTime) {
+		c.blocks.end++
+	}
+	for blockIndex := c.blocks.start; blockIndex < c.blocks.end; blockIndex++ {
+		c.candidates[blockIndex] = true
+	}
+	c.reader.pruneBlocks(s.Filter, c.candidates)
+	s.pacer.AddWork(1000)
+	return nil
+}
+
+func (c *cursor) filterWindow(s *scanner) (err error) {
+	reader := &c.reader
+	if c.rows.isEmpty() {
+		if err := reader.loadBlock(c.blocks.takeNext(1, s.Descending).start); err != nil {
+			return err
+		}
+		s.stats.BlocksScanned++
+		if c.rows = (indexRange{reader.findRow(s.Range.Low), reader.findRow(s.Range.High)}); c.rows.isEmpty() {
+			return nil
+		}
+	}
+	window := c.rows.takeNext(c.windowRows, s.Descending)
+	c.windowRows = min(c.windowRows*windowGrowth, maxBlockRows)
+	c.window = resize(c.window, window.end-window.start)
+	for index := range c.window {
+		c.window[index] = uint16(window.start + index)
+	}
+	s.stats.RowsScanned += int64(len(c.window))
+	if c.matches, err = c.evaluator.selectRows(reader, c.window, true); err != nil {
+		return err
+	}
+	needsSnapshot := s.Snapshot != nil && !s.Snapshot.ContainsShards(reader.dictionary.minShard, reader.dictionary.maxShard)
+	if needsSnapshot || c.run != nil {
+		c.matches = slices.DeleteFunc(c.matches, func(rowIndex uint16) bool {
+			position := reader.getOrigin(int(rowIndex)).position
+			return uint64(position.Offset) >= c.offsetLimit || needsSnapshot && !s.Snapshot.Contains(position)
+		})
+	}
+	if s.Descending {
+		slices.Reverse(c.matches)
+	}
+	s.pacer.AddWork(200 + len(c.window) + 10*len(c.matches))
+	// The next block may have only this time as its bound, and the scan must still make progress.
+	c.bound = s.getBound(reader.getKey(window.getNext(!s.Descending)))
+	return nil
+}
+
+// updateBound moves the bound to the next match, unfiltered row or candidate block.
+func (c *cursor) updateBound(s *scanner) {
+	if c.hasMatch = len(c.matches) > 0; c.hasMatch {
+		c.bound = s.getBound(c.reader.getKey(int(c.matches[0])))
+		return
+	}
+	if !c.rows.isEmpty() {
+		c.bound = s.getBound(c.reader.getKey(c.rows.getNext(s.Descending)))
+		return
+	}
+	for ; !c.blocks.isEmpty(); c.blocks.takeNext(1, s.Descending) {
+		if blockIndex := c.blocks.getNext(s.Descending); c.candidates[blockIndex] {
+			c.raiseBound(s, c.part.blocks[blockIndex].minTime, c.part.blocks[blockIndex].maxTime)
+			return
+		}
+		s.stats.BlocksSkipped++
+	}
+	c.isExhausted = true
+}
+
+func (c *cursor) getMatchPosition() row.Position {
+	return c.reader.getOrigin(int(c.matches[0])).position
+}
+
+func (c *cursor) takeMatch(s *scanner) Match {
+	match := Match{c.reader.getKey(int(c.matches[0])), c.getMatchPosition(), c.sourceIndex}
+	c.matches = c.matches[1:]
+	c.updateBound(s)
+	return match
+}

@@ -1,0 +1,63 @@
+package segment
+
+import (
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// Fetch calls visit with the row of each of keys, which are in either scan order, until visit returns false. The row
+// is valid only during the call. An absent key is a failure.Missing error.
+func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
+	return source.fetchRows(keys, visit)
+}
+
+func (p *Part) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
+	reader := partReader{part: p, cache: p.cache, pacer: new(pacing.Pacer)}
+	return visitRows(keys, visit, func(key row.Key) (*partReader, int, error) {
+		rowIndex, err := reader.seekKey(key)
+		return &reader, rowIndex, err
+	})
+}
+
+// visitRows visits the row of each key. findKey returns the row's index in the current block of a reader, or -1.
+func visitRows(keys []row.Key, visit func(row.Row) bool, findKey func(row.Key) (*partReader, int, error)) error {
+	values := make([]byte, 0, 1024)
+	for _, key := range keys {
+		reader, rowIndex, err := findKey(key)
+		if err != nil {
+			return err
+		}
+		if rowIndex < 0 {
+			return failure.Errorf(failure.Missing, "source has no row with key %+v", key)
+		}
+		r, err := reader.readRow(rowIndex, values[:0])
+		if err != nil {
+			return err
+		}
+		values = r.values
+		d := reader.dictionary
+		own := row.Record{Shape: d.shapes[r.shapeCode], Values: values}
+		if !visit(row.Row{Key: key, Shared: d.getShared(d.origins[r.originCode].sharedCode), Own: own}) {
+			break
+		}
+	}
+	return nil
+}
+
+// seekKey loads the block with the first copy of key and returns its row index, or -1 if the part has no such row.
+func (r *partReader) seekKey(key row.Key) (int, error) {
+	if b := r.block; b == nil || key.Time <= b.times[0] || key.Time >= b.times[len(b.times)-1] {
+		blockIndex, err := r.findBlock(key)
+		if err != nil || blockIndex == len(r.part.blocks) || r.part.blocks[blockIndex].minTime > key.Time {
+			return -1, err
+		}
+		if err := r.loadBlock(blockIndex); err != nil {
+			return -1, err
+		}
+	}
+	if rowIndex := r.findRow(key); rowIndex < len(r.block.times) && r.getKey(rowIndex) == key {
+		return rowIndex, nil
+	}
+	return -1, nil
+}

@@ -1,0 +1,152 @@
+package segment
+
+import (
+	"sort"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// partReader holds one block of a part and its dictionary, for one goroutine.
+type partReader struct {
+	part      *Part
+	cache     *Cache
+	pacer     *pacing.Pacer
+	bytesRead int64
+
+	block      *block
+	blockIndex int
+	dictionary *dictionary
+}
+
+func (r *partReader) getCacheKey(f *frame) cacheKey {
+	return cacheKey{r.part.info.ContentHash, f.header}
+}
+
+func (r *partReader) decodeExtent(e extent, decode func(encoded []byte) bool) error {
+	r.bytesRead += int64(e.size)
+	r.pacer.AddWork(1000 + 6*int(e.size))
+	return r.part.decodeExtent(e, decode)
+}
+
+// loadBlock makes the block at blockIndex the current one.
+func (r *partReader) loadBlock(blockIndex int) error {
+	if r.block != nil && r.blockIndex == blockIndex {
+		return nil
+	}
+	f := r.part.blocks[blockIndex]
+	d, err := r.dictionary, error(nil)
+	if r.block == nil || f.dictionaryIndex != r.part.blocks[r.blockIndex].dictionaryIndex {
+		if d, err = r.loadDictionary(&r.part.frames[f.dictionaryIndex]); err != nil {
+			return err
+		}
+	}
+	key := r.getCacheKey(f.frame)
+	b, _ := r.cache.getValue(key).(*block)
+	if b == nil {
+		if err := r.decodeExtent(f.header, func(encoded []byte) bool {
+			b = decodeBlock(encoded[framePrefixSize:], f.frame, d)
+			return b != nil
+		}); err != nil {
+			return err
+		}
+		b = r.cache.addValue(key, b, b.getMemorySize()).(*block)
+	}
+	if len(b.times) != int(f.rowCount) || b.times[0] != f.minTime || b.times[len(b.times)-1] != f.maxTime {
+		return newCorruptError("part block at offset %d contradicts its bounds of %d rows from %d to %d",
+			f.header.offset, f.rowCount, f.minTime, f.maxTime)
+	}
+	r.block, r.blockIndex, r.dictionary = b, blockIndex, d
+	return nil
+}
+
+func (r *partReader) loadDictionary(f *frame) (*dictionary, error) {
+	key := r.getCacheKey(f)
+	d, _ := r.cache.getValue(key).(*dictionary)
+	if d != nil {
+		return d, nil
+	}
+	if err := r.decodeExtent(f.header, func(encoded []byte) bool {
+		if encoded[0] == frameDictionary {
+			d = decodeDictionary(encoded[framePrefixSize:])
+		}
+		return d != nil
+	}); err != nil {
+		return nil, err
+	}
+	return r.cache.addValue(key, d, d.memorySize).(*dictionary), nil
+}
+
+func (r *partReader) getField(columnIndex int) field {
+	return r.dictionary.fields[r.block.columns[columnIndex].fieldIndex]
+}
+
+// loadColumn returns a column of the current block.
+func (r *partReader) loadColumn(columnIndex int) (*column.Column, error) {
+	b := r.block
+	values := b.decoded[columnIndex].Load()
+	if values != nil {
+		return values, nil
+	}
+	if err := r.decodeExtent(b.extents[columnIndex], func(encoded []byte) bool {
+		values = column.Decode(encoded, r.getField(columnIndex).kind, int(b.columns[columnIndex].valueCount))
+		return values != nil
+	}); err != nil {
+		return nil, err
+	}
+	if b.decoded[columnIndex].CompareAndSwap(nil, values) {
+		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), b, values.GetMemorySize())
+	}
+	return values, nil
+}
+
+func (r *partReader) getOrigin(rowIndex int) *origin {
+	return &r.dictionary.origins[r.block.originCodes[rowIndex]]
+}
+
+func (r *partReader) getKey(rowIndex int) row.Key {
+	return r.getOrigin(rowIndex).getKey(r.block.times[rowIndex], r.block.indexes[rowIndex])
+}
+
+// readRow assembles a row of the current block. It appends the row's values to the empty slice values.
+func (r *partReader) readRow(rowIndex int, values []byte) (codedRow, error) {
+	b := r.block
+	layout, rowTime := b.rows[rowIndex], b.times[rowIndex]
+	shape := &b.shapes[layout.shapeIndex]
+	for _, run := range shape.runs {
+		source := b.decoded[run.columnIndex].Load()
+		if source == nil {
+			var err error
+			if source, err = r.loadColumn(int(run.columnIndex)); err != nil {
+				return codedRow{}, err
+			}
+		}
+		if values = source.AppendValue(values, run.start+uint32(layout.rank), rowTime); len(values) > row.MaxRowSize {
+			return codedRow{}, newCorruptError("part has a row at time %d that exceeds %d bytes", rowTime, row.MaxRowSize)
+		}
+	}
+	return codedRow{rowTime, b.indexes[rowIndex], uint32(b.originCodes[rowIndex]), shape.code, values}, nil
+}
+
+// findRow returns the index of the first row of the current block whose key is at least key, or the row count.
+func (r *partReader) findRow(key row.Key) int {
+	times := r.block.times
+	return sort.Search(len(times), func(rowIndex int) bool {
+		return times[rowIndex] > key.Time || times[rowIndex] == key.Time && r.getKey(rowIndex).Compare(key) >= 0
+	})
+}
+
+// findBlock returns the index of the first block whose last key is at least key, or the block count. The index has
+// only times, so it loads the probed blocks that end at the time of key.
+func (r *partReader) findBlock(key row.Key) (blockIndex int, err error) {
+	blocks := r.part.blocks
+	blockIndex = sort.Search(len(blocks), func(index int) bool {
+		if blocks[index].maxTime != key.Time || key == (row.Key{Time: key.Time}) || err != nil {
+			return blocks[index].maxTime >= key.Time
+		}
+		err = r.loadBlock(index)
+		return err != nil || r.getKey(len(r.block.times)-1).Compare(key) >= 0
+	})
+	return blockIndex, err
+}

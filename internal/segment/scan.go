@@ -1,0 +1,176 @@
+package segment
+
+import (
+	"container/heap"
+	"fmt"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// Source is a sorted set of rows: a *Part, or the result of JournalIndex.GetPrefix.
+type Source interface {
+	addCursors(s *scanner, sourceIndex int)
+	fetchRows(keys []row.Key, visit func(row.Row) bool) error
+}
+
+// ScanRequest selects rows. Every field but Range is optional.
+type ScanRequest struct {
+	Filter     *filter.Expression
+	Snapshot   *catalog.Snapshot
+	Range      row.Range
+	Descending bool
+	// Limit is the number of distinct keys after which the scan stops.
+	Limit int
+	// Deadline stops the scan as soon as it has made some progress.
+	Deadline time.Time
+	// Yield is called after about every 200 µs of work, or of waiting for another scan to index a journal.
+	Yield func()
+}
+
+// Match is one copy of a matching row.
+type Match struct {
+	Key      row.Key
+	Position row.Position
+	// Source is an index into the scanned sources.
+	Source int
+}
+
+// ScanResult holds every visible matching copy in the requested range less Remaining, in scan order.
+type ScanResult struct {
+	Matches []Match
+	// Remaining is empty if the range is exhausted.
+	Remaining row.Range
+	Stats
+}
+
+// Stats counts the work of a scan. BytesRead excludes what the cache served.
+type Stats struct{ RowsScanned, BlocksScanned, BlocksSkipped, BytesRead int64 }
+
+// Add adds other to s.
+func (s *Stats) Add(other Stats) {
+	s.RowsScanned += other.RowsScanned
+	s.BlocksScanned += other.BlocksScanned
+	s.BlocksSkipped += other.BlocksSkipped
+	s.BytesRead += other.BytesRead
+}
+
+// SourceError is the failure of the source at Index.
+type SourceError struct {
+	Index int
+	Err   error
+}
+
+func (e *SourceError) Error() string { return fmt.Sprintf("source %d: %v", e.Index, e.Err) }
+
+func (e *SourceError) Unwrap() error { return e.Err }
+
+// scanner merges cursors. It is a heap.Interface in which the cursor with the earliest bound is first.
+type scanner struct {
+	ScanRequest
+	pacer   pacing.Pacer
+	stats   Stats
+	cursors []*cursor
+}
+
+// Scan merges the matching rows of sources, and opens each only when the merge reaches its bounds. It never stops
+// between copies of one key. Every error is a *SourceError.
+func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
+	s := &scanner{ScanRequest: request, pacer: pacing.Pacer{Yield: request.Yield}}
+	if s.Filter == nil {
+		s.Filter = &filter.Expression{Operator: filter.OperatorAll}
+	}
+	if !s.Range.IsEmpty() {
+		for sourceIndex, source := range sources {
+			source.addCursors(s, sourceIndex)
+		}
+	}
+	heap.Init(s)
+	result := ScanResult{Remaining: row.Range{Low: s.Range.High, High: s.Range.High}}
+	// The scan can stop only at a bound other than lastBound, which is that of the last match or the range's start.
+	lastBound, keyCount, isFinished := s.getStartBound(), 0, false
+	for len(s.cursors) > 0 {
+		c := s.cursors[0]
+		if isFinished && c.bound != lastBound {
+			if result.Remaining = (row.Range{Low: c.bound, High: s.Range.High}); s.Descending {
+				result.Remaining = row.Range{Low: s.Range.Low, High: c.bound}
+			}
+			break
+		}
+		if c.hasMatch {
+			if c.bound != lastBound || keyCount == 0 {
+				lastBound, keyCount = c.bound, keyCount+1
+			}
+			result.Matches = append(result.Matches, c.takeMatch(s))
+			isFinished = isFinished || keyCount == s.Limit
+			s.pacer.AddWork(50)
+		} else {
+			if err := c.advance(s); err != nil {
+				return ScanResult{}, &SourceError{c.sourceIndex, err}
+			}
+			isFinished = isFinished || !s.Deadline.IsZero() && time.Now().After(s.Deadline)
+		}
+		if c.isExhausted {
+			heap.Pop(s)
+		} else {
+			heap.Fix(s, 0)
+		}
+	}
+	result.Stats = s.stats
+	return result, nil
+}
+
+// addCursor adds a cursor whose rows have times from minTime to maxTime, unless those are outside the range.
+func (s *scanner) addCursor(c cursor, minTime, maxTime int64) {
+	if s.Range.OverlapsTimes(minTime, maxTime) {
+		c.bound = s.getStartBound()
+		c.raiseBound(s, minTime, maxTime)
+		s.cursors = append(s.cursors, new(c))
+	}
+}
+
+func (s *scanner) getStartBound() row.Key {
+	if s.Descending {
+		return s.Range.High
+	}
+	return s.Range.Low
+}
+
+// getBound returns the bound of a cursor whose next row has key.
+func (s *scanner) getBound(key row.Key) row.Key {
+	if s.Descending {
+		return key.Successor()
+	}
+	return key
+}
+
+func (s *scanner) Len() int { return len(s.cursors) }
+
+func (s *scanner) Less(leftIndex, rightIndex int) bool {
+	left, right := s.cursors[leftIndex], s.cursors[rightIndex]
+	order := left.bound.Compare(right.bound)
+	if order == 0 {
+		if !left.hasMatch || !right.hasMatch {
+			// A cursor that may still find a copy of the key goes first, so that copies are ordered by position.
+			return right.hasMatch
+		}
+		order = left.getMatchPosition().Compare(right.getMatchPosition())
+	}
+	return order != 0 && order > 0 == s.Descending
+}
+
+func (s *scanner) Swap(left, right int) {
+	s.cursors[left], s.cursors[right] = s.cursors[right], s.cursors[left]
+}
+
+func (s *scanner) Push(c any) { s.cursors = append(s.cursors, c.(*cursor)) }
+
+func (s *scanner) Pop() any {
+	last := len(s.cursors) - 1
+	c := s.cursors[last]
+	s.cursors[last], s.cursors = nil, s.cursors[:last]
+	return c
+}

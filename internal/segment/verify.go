@@ -1,0 +1,156 @@
+package segment
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// verifier recomputes the description of a part from its decoded rows. It is pooled for its buffers.
+type verifier struct {
+	reader       partReader
+	metadata     metadataBuilder
+	summarizer   summarizer
+	lastKey      row.Key
+	lastPosition row.Position
+	buffer       []byte
+}
+
+var verifierPool = sync.Pool{New: func() any { return new(verifier) }}
+
+// Verify decodes every row of file, and checks their order and that info, the bounds and the filters are the ones
+// that those rows give. yield is optional.
+func Verify(file []byte, info catalog.PartInfo, yield func()) error {
+	part := &Part{file: bytes.NewReader(file), info: info}
+	if int64(len(file)) != info.FileSize || !bytes.HasPrefix(file, []byte(fileHeader)) {
+		return newCorruptError("file of %d bytes is not a part of %d bytes in format version %d", len(file), info.FileSize, formatVersion)
+	}
+	if err := part.readIndex(); err != nil {
+		return err
+	}
+	v := verifierPool.Get().(*verifier)
+	defer v.release()
+	v.reader, v.summarizer.info = partReader{part: part, pacer: &pacing.Pacer{Yield: yield}}, catalog.PartInfo{}
+	v.metadata.reset(v.reader.pacer)
+	for blockIndex := range part.blocks {
+		if err := v.verifyBlock(blockIndex); err != nil {
+			return err
+		}
+	}
+	actual := v.summarizer.info
+	actual.FileSize, actual.ContentHash = info.FileSize, hashContent(v.metadata.frames)
+	if v.buffer, actual.MetadataHash = v.metadata.appendTrailer(v.buffer[:0]); actual != info {
+		return newCorruptError("part has the description %+v, expected %+v", actual, info)
+	}
+	if offset := part.tableOffsets[0] - 1; !bytes.Equal(file[offset:], v.buffer) {
+		return newCorruptError("part filters at offset %d differ from those of its rows", offset)
+	}
+	return nil
+}
+
+func (v *verifier) release() {
+	v.reader, v.metadata.pacer = partReader{}, nil
+	verifierPool.Put(v)
+}
+
+func (v *verifier) verifyBlock(blockIndex int) error {
+	reader, previousDictionary := &v.reader, v.reader.dictionary
+	if err := reader.loadBlock(blockIndex); err != nil {
+		return err
+	}
+	if reader.dictionary != previousDictionary {
+		v.summarizer.setDefinitions(&reader.dictionary.definitions, reader.pacer)
+	}
+	for columnIndex := range reader.block.columns {
+		values, err := reader.loadColumn(columnIndex)
+		if err != nil {
+			return err
+		}
+		v.metadata.addColumn(reader.getField(columnIndex), values)
+	}
+	for rowIndex := range reader.block.times {
+		if err := v.verifyRow(rowIndex); err != nil {
+			return err
+		}
+	}
+	f := reader.part.blocks[blockIndex]
+	v.metadata.frames = append(v.metadata.frames, *f.frame)
+	if f.dictionaryIndex == f.frameIndex+1 {
+		v.metadata.addSharedRecords(&reader.dictionary.definitions, &reader.dictionary.fieldTable)
+		v.metadata.frames = append(v.metadata.frames, frame{header: reader.part.frames[f.dictionaryIndex].header})
+	}
+	return nil
+}
+
+func (v *verifier) verifyRow(rowIndex int) error {
+	r, err := v.reader.readRow(rowIndex, v.buffer[:0])
+	if err != nil {
+		return err
+	}
+	key, position := v.reader.getKey(rowIndex), v.reader.getOrigin(rowIndex).position
+	order := key.Compare(v.lastKey)
+	if v.summarizer.info.Summary.RowCount > 0 && (order < 0 || order == 0 && position.Compare(v.lastPosition) <= 0) {
+		return newCorruptError("part row %+v at position %+v is repeated or out of order", key, position)
+	}
+	v.summarizer.addRow(&r)
+	v.buffer, v.lastKey, v.lastPosition = r.values, key, position
+	v.reader.pacer.AddWork(100 + len(r.values)/2)
+	return nil
+}
+
+// CheckHashes checks that every byte of file is as built, without decompressing it.
+func CheckHashes(file io.ReaderAt, info catalog.PartInfo) error {
+	part := &Part{file: file, info: info}
+	if err := part.checkBytes(0, fileHeader); err != nil {
+		return err
+	}
+	if err := part.readIndex(); err != nil {
+		return err
+	}
+	for index := range part.frames {
+		if err := part.checkFrame(&part.frames[index]); err != nil {
+			return err
+		}
+	}
+	if err := part.checkBytes(part.tableOffsets[0]-1, string(rune(frameEnd))); err != nil {
+		return err
+	}
+	for tableIndex := range part.tables {
+		table := &part.tables[tableIndex]
+		for pageIndex := range table.GetPageCount() {
+			if err := part.checkExtent(part.getPageExtent(tableIndex, table.GetPage(pageIndex))); err != nil {
+				return err
+			}
+		}
+	}
+	if count, _ := file.ReadAt(make([]byte, 1), info.FileSize); count > 0 {
+		return newCorruptError("part is longer than the expected %d bytes", info.FileSize)
+	}
+	return nil
+}
+
+func (p *Part) checkFrame(f *frame) error {
+	if f.rowCount == 0 {
+		return p.checkExtent(f.header)
+	}
+	var extents []extent
+	err := p.decodeExtent(f.header, func(encoded []byte) bool {
+		decoder := column.NewDecoder(encoded[framePrefixSize:])
+		defer decoder.Release()
+		extents = readColumnExtents(decoder, f)
+		return !decoder.Failed
+	})
+	for index := 0; err == nil && index < len(extents); index++ {
+		err = p.checkExtent(extents[index])
+	}
+	return err
+}
+
+func (p *Part) checkExtent(e extent) error {
+	return p.decodeExtent(e, func([]byte) bool { return true })
+}
