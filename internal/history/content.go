@@ -1,147 +1,82 @@
 package history
 
 import (
+	"bytes"
 	"encoding/hex"
-	"fmt"
 	"math"
-	"strconv"
+	"math/bits"
 
-	"github.com/valyala/fastjson"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tovana/tollway/internal/workload"
 )
 
-// rowComparer compares returned rows with generated ones. It holds reusable storage.
-type rowComparer struct {
-	row      workload.Row
+// The hash of an object is the sum of its fields' hashes, so it does not depend on their order.
+// parseRow computes it from a response, and getContentHash from the generator.
+
+func combineHashes(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^0xa0761d6478bd642f, b^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+func hashField(name string, valueHash uint64) uint64 {
+	return combineHashes(xxh3.HashString(name), valueHash)
+}
+
+// The hashes of values differ by type.
+func hashInteger(value int64) uint64 { return combineHashes(1, uint64(value)) }
+func hashFloat(value float64) uint64 { return combineHashes(2, math.Float64bits(value)) }
+
+// expectedRow is reusable storage for rebuilding a row.
+type expectedRow struct {
+	workload.Row
 	resource workload.AttributeList
-	scratch  []byte
 }
 
-// compareRow returns the first difference between actual and the row at index of request, which it leaves in c.row.
-func (c *rowComparer) compareRow(generator *workload.Generator, request *workload.Request, index int, actual *fastjson.Value, key rowKey) error {
-	expected, section := &c.row, request.GetSection(index)
-	generator.FillRow(expected, request, index)
-	generator.FillResource(&c.resource, section)
-	if key.time != expected.Time {
-		return fmt.Errorf("time is %s, expected %s", formatTime(key.time), formatTime(expected.Time))
-	}
-	var body, name, traceID, spanID []byte
-	if expected.Signal == workload.SignalLog {
-		body = expected.Text
-	} else {
-		name = expected.Text
-	}
-	if expected.HasTrace {
-		c.scratch = hex.AppendEncode(hex.AppendEncode(c.scratch[:0], expected.TraceID[:]), expected.SpanID[:])
-		traceID, spanID = c.scratch[:2*len(expected.TraceID)], c.scratch[2*len(expected.TraceID):]
-	}
-	for _, err := range [...]error{
-		compareInteger(actual, "group", int64(generator.GetGroup(int(section.Service)))),
-		compareText(actual, "signal", expected.Signal.String()),
-		compareText(actual, "severity", expected.Severity.String()),
-		compareText(actual, "body", body),
-		compareText(actual, "name", name),
-		compareText(actual, "trace_id", traceID),
-		compareText(actual, "span_id", spanID),
-		compareAttributes(actual, "resource", c.resource.Attributes),
-		compareAttributes(actual, "attributes", expected.Attributes),
-		c.compareMeasurement(actual),
-	} {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *rowComparer) compareMeasurement(actual *fastjson.Value) error {
-	switch c.row.Signal {
+// getContentHash rebuilds the row at index of request, and returns the contentHash that it must be returned with.
+func (e *expectedRow) getContentHash(generator *workload.Generator, request *workload.Request, index int) uint64 {
+	section := request.GetSection(index)
+	generator.FillRow(&e.Row, request, index)
+	generator.FillResource(&e.resource, section)
+	hash := hashField("time", hashInteger(e.Time)) +
+		hashField("group", hashInteger(int64(generator.GetGroup(int(section.Service))))) +
+		hashField("signal", xxh3.HashString(e.Signal.String())) +
+		hashField("resource", hashAttributes(e.resource.Attributes)) +
+		hashField("attributes", hashAttributes(e.Attributes))
+	switch e.Signal {
+	case workload.SignalLog:
+		hash += hashField("body", xxh3.Hash(e.Text)) + hashField("severity", xxh3.HashString(e.Severity.String()))
 	case workload.SignalSpan:
-		return compareInteger(actual, "duration_ns", c.row.Duration)
+		hash += hashField("name", xxh3.Hash(e.Text)) + hashField("duration_ns", hashInteger(e.Duration))
 	case workload.SignalMetric:
-		value := actual.Get("value")
-		if value != nil {
-			c.scratch = value.MarshalTo(c.scratch[:0])
-			if number, err := strconv.ParseFloat(string(c.scratch), 64); err == nil && number == c.row.Value {
-				return nil
-			}
-		}
-		return fmt.Errorf(`"value" is %v, expected %v`, value, c.row.Value)
-	default:
-		return nil
+		hash += hashField("name", xxh3.Hash(e.Text)) + hashField("value", hashFloat(e.Value))
 	}
+	if e.HasTrace {
+		var digits [2 * len(e.TraceID)]byte
+		hash += hashField("trace_id", xxh3.Hash(hex.AppendEncode(digits[:0], e.TraceID[:])))
+		hash += hashField("span_id", xxh3.Hash(hex.AppendEncode(digits[:0], e.SpanID[:])))
+	}
+	return hash
 }
 
-// compareText treats an absent field as an empty string.
-func compareText[Text string | []byte](object *fastjson.Value, name string, expected Text) error {
-	value := object.Get(name)
-	if value == nil && len(expected) == 0 ||
-		value != nil && value.Type() == fastjson.TypeString && string(value.GetStringBytes()) == string(expected) {
-		return nil
-	}
-	return fmt.Errorf("%q is %.200v, expected %.200q", name, value, expected)
-}
-
-func compareInteger(object *fastjson.Value, name string, expected int64) error {
-	value := object.Get(name)
-	if value != nil {
-		if number, err := value.Int64(); err == nil && number == expected {
-			return nil
-		}
-	}
-	return fmt.Errorf("%q is %.200v, expected %d", name, value, expected)
-}
-
-func compareAttributes(row *fastjson.Value, name string, expected []workload.Attribute) (err error) {
-	actual := row.Get(name)
-	for index := range expected {
-		if attribute := &expected[index]; attribute.Text == nil {
-			err = compareInteger(actual, attribute.Key, attribute.Integer)
+func hashAttributes(attributes []workload.Attribute) (hash uint64) {
+	for index := range attributes {
+		if attribute := &attributes[index]; attribute.Text == nil {
+			hash += hashField(attribute.Key, hashInteger(attribute.Integer))
 		} else {
-			err = compareText(actual, attribute.Key, attribute.Text)
-		}
-		if err != nil {
-			return fmt.Errorf("in %s, %w", name, err)
+			hash += hashField(attribute.Key, xxh3.Hash(attribute.Text))
 		}
 	}
-	count := actual.GetObject().Len()
-	if count > len(expected) && name == "resource" && actual.Exists(workload.GroupAttribute) {
-		count-- // It is only sent in OTLP, and its value is checked as "group".
-	}
-	if count != len(expected) {
-		return fmt.Errorf("%s has %d keys, expected %d: %.500v", name, count, len(expected), actual)
-	}
-	return nil
+	return hash
 }
 
-// getFingerprint returns a non-zero hash of what the server chooses in a row: its key, and the further
-// fields whose names the API leaves open.
-func (c *rowComparer) getFingerprint(row *fastjson.Value, key rowKey) uint16 {
-	hash := key.getHash()
-	row.GetObject().Visit(func(name []byte, value *fastjson.Value) {
-		switch string(name) {
-		case "time", "node", "sequence", "index", "group", "signal", "resource", "attributes", "severity", "body", "name", "trace_id", "span_id":
-		default:
-			hash += combineHashes(xxh3.Hash(name), c.hashValue(value))
-		}
-	})
-	return uint16(hash%math.MaxUint16) + 1
+// sentRowText formats a row for a message, only if the message is used.
+type sentRowText struct {
+	generator *workload.Generator
+	request   *workload.Request
+	index     int
 }
 
-// hashValue ignores the order of an object's keys.
-func (c *rowComparer) hashValue(value *fastjson.Value) (hash uint64) {
-	switch value.Type() {
-	case fastjson.TypeObject:
-		value.GetObject().Visit(func(name []byte, member *fastjson.Value) {
-			hash += combineHashes(xxh3.Hash(name), c.hashValue(member))
-		})
-		return hash
-	case fastjson.TypeString:
-		return ^xxh3.Hash(value.GetStringBytes())
-	default:
-		c.scratch = value.MarshalTo(c.scratch[:0])
-		return xxh3.Hash(c.scratch)
-	}
+func (t sentRowText) String() string {
+	return string(bytes.Split(t.generator.AppendBody(nil, t.request, workload.EncodingJSONLines), []byte("\n"))[t.index])
 }

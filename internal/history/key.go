@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/valyala/fastjson"
+	"github.com/go-faster/jx"
 )
 
 // rowKey is (time, node, sequence, index), the order of results.
@@ -29,11 +29,6 @@ func (k rowKey) getHash() (hash uint64) {
 	return hash
 }
 
-func combineHashes(a, b uint64) uint64 {
-	high, low := bits.Mul64(a^0xa0761d6478bd642f, b^0xe7037ed1a0b428db)
-	return high ^ low
-}
-
 func (k rowKey) String() string {
 	sequence := new(big.Int).SetUint64(k.sequenceHigh)
 	sequence.Lsh(sequence, 64).Or(sequence, new(big.Int).SetUint64(k.sequenceLow))
@@ -44,36 +39,29 @@ func formatTime(unixNanoseconds int64) string {
 	return time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339Nano)
 }
 
-func parseKey(row *fastjson.Value) (key rowKey, err error) {
-	const timeLength = len("2006-01-02T15:04:05.000000000Z")
-	var rowTime time.Time
-	if text := row.GetStringBytes("time"); len(text) != timeLength || text[timeLength-1] != 'Z' || rowTime.UnmarshalText(text) != nil {
-		return key, fmt.Errorf(`"time" is %v, expected UTC with nine fractional digits`, row.Get("time"))
+// parseField reads the value of the key's field with this name.
+func (k *rowKey) parseField(decoder *jx.Decoder, name []byte) (err error) {
+	switch string(name) {
+	case "node":
+		k.node, err = decoder.UInt64()
+	case "index":
+		k.index, err = decoder.UInt64()
+	case "sequence":
+		text, err := decoder.StrBytes()
+		var isValid bool
+		if k.sequenceHigh, k.sequenceLow, isValid = parseUint128(text); err != nil || !isValid {
+			return cmp.Or(err, fmt.Errorf("%q is not a decimal number of up to 128 bits", text))
+		}
+	case "time":
+		const timeLength = len("2006-01-02T15:04:05.000000000Z")
+		text, err := decoder.StrBytes()
+		var rowTime time.Time
+		if err != nil || len(text) != timeLength || text[timeLength-1] != 'Z' || rowTime.UnmarshalText(text) != nil {
+			return cmp.Or(err, fmt.Errorf("%q is not a UTC time with nine fractional digits", text))
+		}
+		k.time = rowTime.UnixNano()
 	}
-	key.time = rowTime.UnixNano()
-	if key.node, err = parseUnsigned(row, "node"); err != nil {
-		return key, err
-	}
-	if key.index, err = parseUnsigned(row, "index"); err != nil {
-		return key, err
-	}
-	var isValid bool
-	if key.sequenceHigh, key.sequenceLow, isValid = parseUint128(row.GetStringBytes("sequence")); !isValid {
-		return key, fmt.Errorf(`"sequence" is %v, expected a decimal string of up to 128 bits`, row.Get("sequence"))
-	}
-	return key, nil
-}
-
-func parseUnsigned(object *fastjson.Value, name string) (uint64, error) {
-	value := object.Get(name)
-	if value == nil {
-		return 0, fmt.Errorf("%q is absent", name)
-	}
-	number, err := value.Uint64()
-	if err != nil {
-		return 0, fmt.Errorf("%q is %v, expected an unsigned integer", name, value)
-	}
-	return number, nil
+	return err
 }
 
 func parseUint128(digits []byte) (high, low uint64, isValid bool) {

@@ -1,0 +1,71 @@
+# The promise checker
+
+Problem: every benchmark and fault test has to prove that its answers were right, at millions of rows per second, without
+trusting the store's code and without distorting the latency it measures. `internal/history` and `internal/workload`
+import nothing from the store and use only the public API.
+
+## Promises and their checks
+
+Events get ticks from one atomic counter: before a request is sent, and after its response has arrived. So "A before B"
+never depends on a clock, and doubt always favours the server. Each row of the table has at least one seeded bug in
+`internal/bench/seeded_bugs_test.go`, except the last two.
+
+| Promise | Check | Violation |
+| --- | --- | --- |
+| A 2xx append is committed, and every committed row in range is returned | After each page, every matching row acknowledged before the query was sent must be in the time range that the page finished; on the last page, the rest of the range. The audit does this for all rows | `missing_row` |
+| An unreadable source is never an empty result; filters never drop rows | The same: an empty last page finishes the whole range. Only reported gaps are exempt | `missing_row` |
+| A returned row is committed | A row of a failed or unanswered append may be absent, but once returned it is required of every later query | `vanished_row` |
+| Exactly once, also with a retried `Idempotency-Key` | No row ID twice in a query, and no key twice | `repeated_row` |
+| Order by (time, node, sequence, index) | Strict, across pages, in both directions, for other runs' rows too | `wrong_order` |
+| One snapshot | No row sent after the first page returned; a cursor sent again to another node gives the same rows; `generation` is constant | `outside_snapshot`, `unstable_cursor`, `changed_generation` |
+| Only matching rows | Filter, groups and range | `outside_query` |
+| Rows are kept as sent | A 64-bit hash of all fields that the API names, with types; keyed rows have node 0 | `altered_row` |
+| A row's key and further fields are fixed | A 16-bit fingerprint per row, set when it is first returned | `unstable_row` |
+| Gone only past retention | Only a continuation whose unread range starts below now − retention + skew | `unjustified_gone` |
+| Incomplete only on request, with gaps, and on all later pages | Envelope of each page | `unjustified_incomplete` |
+| Intake and continuations are not refused | No 429 on them; no more rejected rows than are past retention | `unjustified_refusal` |
+| Gone, never partial rows | The first page fixes the floor of required rows, so later pages get no allowance for retention | `missing_row` |
+| Append p99 within 50 ms | Reported for the run and each 10 s interval; the caller judges | |
+
+## What it does not check
+
+- Further OTLP fields (scope, severity number, span kind) have no names in the API, so only their stability is checked.
+- Rows that share the last timestamp of an abandoned query: the next page could have held them.
+- Rows concurrent with the first page may be present or absent, individually.
+- A range that starts below the floor justifies Gone even if it had no rows there. The audit starts at the oldest row.
+- Whether a reported gap was necessary, `coverage`, `stats` and counts.
+- A changed key escapes the fingerprint once in 65,535 times.
+
+## State
+
+Storing rows would take 50 GB per 100M. Instead a row is a function of (seed, request, index), in two steps: its traits
+(time, severity, status, rare marker), which is all that filters select by, and its text. A test evaluates each filter's
+text on the decoded rows to show that the two agree.
+
+| Option for finding a page's required rows | Result |
+| --- | --- |
+| Scan all requests | Grows with history. Not built |
+| An index entry per row | At least 8 B per row, and an insertion per row at the ingest rate. Not built |
+| An entry per request and service | Times within a request are monotonic and span under 250 ms, so a range is a B-tree seek and a binary search. But late rows break the span, and a one-in-a-million filter would visit an hour of rows |
+| The same, plus an entry per late row and per rare marker (chosen) | About 1.6 entries per 100 rows. Every filter without a marker matches about 1% or more, so a page visits at most about 100 × `limit` rows. 380 MB peak RSS for 100M rows; a page costs the same with 1M and 100M |
+
+Repeats need no set per query: a row's time is checked, and order is strict, so only rows with the last timestamp are kept.
+
+## Cost of a page
+
+1,000 rows of about 850 B of JSON, one core of a shared VM.
+
+| Option | ms |
+| --- | --- |
+| fastjson tree, a validation pass, field-by-field comparison | 7.5 to 11.1 |
+| One strict pass with jx that hashes fields; both rows are printed only on a mismatch (chosen) | 5.2 to 5.8 |
+
+The guess was that rebuilding rows would dominate. It was a tenth; the tree's cache misses and the second pass were most
+of the rest. Finding required rows was 3%.
+
+## Cost of generating
+
+Reference mix as protobuf, million rows per second on one core: 0.80 at first; 0.90 after assigning attribute fields in
+place instead of copying a struct; 0.89 to 1.03 with a fast path for attributes whose lengths take one byte. Most of the rest is
+some 60 short copies per row. Pools of pregenerated values would be faster, but repeated values compress better than
+fresh ones and would flatter the store.
