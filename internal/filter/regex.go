@@ -6,6 +6,7 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -13,25 +14,32 @@ import (
 type regexMatcher struct {
 	literal []byte
 	regex   *regexp.Regexp
+	getDFA  func() *dfa // built on first use, because a coordinator parses queries that it does not run
+}
+
+func newRegexMatcher(pattern string, literal []byte) (*regexMatcher, error) {
+	regex, err := regexp.Compile(pattern)
+	return &regexMatcher{literal, regex, sync.OnceValue(func() *dfa { return buildDFA(pattern) })}, err
 }
 
 func (m *regexMatcher) matchesText(text []byte) bool {
-	return bytes.Contains(text, m.literal) && m.regex.Match(text)
+	if !bytes.Contains(text, m.literal) {
+		return false
+	}
+	if state := m.getDFA().runText(text); state != stateUnknown {
+		return state == stateMatch
+	}
+	return m.regex.Match(text)
 }
 
-func newRegexSearch(pattern string, tree *syntax.Regexp) (*search, error) {
-	regex, err := regexp.Compile(pattern)
-	if err != nil {
-		return nil, err
-	}
-	caselessRegex, err := regexp.Compile("(?i)" + pattern)
-	if err != nil {
-		return nil, err
-	}
-	s := &search{idMatcher: &regexMatcher{regex: caselessRegex}}
+func newRegexSearch(pattern string, tree *syntax.Regexp) (s *search, err error) {
+	s = &search{}
 	s.requireLiterals(tree, false, false)
-	s.matcher = &regexMatcher{literal: s.literal, regex: regex}
-	return s, nil
+	if s.matcher, err = newRegexMatcher(pattern, s.literal); err != nil {
+		return nil, err
+	}
+	s.idMatcher, err = newRegexMatcher("(?i)"+pattern, nil)
+	return s, err
 }
 
 // requireLiterals records the literals and whole words that every match of node contains. The flags tell whether the

@@ -50,8 +50,8 @@ func findSpecialBytes(chunk uint64) uint64 {
 	return (chunk | (chunk ^ lowBits*0x02 - lowBits*0x21) | (chunk ^ lowBits*'\\' - lowBits)) & highBits
 }
 
-// CountPlainJSONBytes returns the length of the prefix of text that is printable ASCII without quotes or backslashes.
-func CountPlainJSONBytes(text []byte) int {
+// countPlainBytes returns the length of the prefix of text that is printable ASCII without quotes or backslashes.
+func countPlainBytes(text []byte) int {
 	length := len(text)
 	if length < 8 {
 		for index, character := range text {
@@ -76,14 +76,14 @@ func appendStringJSON(dst, text []byte) []byte {
 // appendEscapedText appends the content of the JSON string for text.
 func appendEscapedText(dst, text []byte) []byte {
 	copied := 0
-	for index := CountPlainJSONBytes(text); index < len(text); {
+	for index := countPlainBytes(text); index < len(text); {
 		character, size := utf8.DecodeRune(text[index:])
 		if size == 1 || isByteEscape(character) {
 			dst = appendEscapedByte(append(dst, text[copied:index]...), text[index])
 			size, copied = 1, index+1
 		}
 		if index += size; index < len(text) && text[index] < utf8.RuneSelf {
-			index += CountPlainJSONBytes(text[index:])
+			index += countPlainBytes(text[index:])
 		}
 	}
 	return append(dst, text[copied:]...)

@@ -1,9 +1,11 @@
 package row
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -12,7 +14,6 @@ import (
 const (
 	TagFloat = "$float" // "NaN", "Infinity" or "-Infinity"
 	TagBytes = "$bytes" // standard base64
-	TagMap   = "$map"   // a map whose only key is itself a tag
 )
 
 const (
@@ -20,9 +21,11 @@ const (
 	nanosecondsPerSecond = 1_000_000_000
 )
 
-// IsTag reports whether key is TagFloat, TagBytes or TagMap.
-func IsTag(key []byte) bool {
-	return string(key) == TagFloat || string(key) == TagBytes || string(key) == TagMap
+// IsReservedKey reports whether key is a tag after any number of further dollar signs. If it is the only key of a
+// map, the JSON form has one more dollar sign.
+func IsReservedKey(key []byte) bool {
+	name := bytes.TrimLeft(key, "$")
+	return len(name) < len(key) && (string(name) == TagFloat[1:] || string(name) == TagBytes[1:])
 }
 
 // AppendTime appends a time as RFC 3339 in UTC with nine fractional digits, without quotes.
@@ -34,9 +37,13 @@ func AppendTime(dst []byte, unixNanoseconds int64) []byte {
 func AppendValueText(dst []byte, value Value) []byte {
 	switch value.Kind {
 	case KindInt:
-		return strconv.AppendInt(dst, value.Int(), 10)
+		number := value.Int()
+		if number < 0 {
+			return appendDecimal(append(dst, '-'), -uint64(number))
+		}
+		return appendDecimal(dst, uint64(number))
 	case KindUint:
-		return strconv.AppendUint(dst, value.Uint(), 10)
+		return appendDecimal(dst, value.Uint())
 	case KindFloat:
 		return appendFloatText(dst, value.Float())
 	case KindBool:
@@ -88,9 +95,6 @@ func AppendValueJSON(dst []byte, value Value) []byte {
 	case KindArray:
 		return appendArrayJSON(dst, value)
 	case KindMap:
-		if hasOnlyTagKey(value) {
-			return append(appendMapJSON(append(dst, `{"`+TagMap+`":`...), value), '}')
-		}
 		return appendMapJSON(dst, value)
 	default:
 		return append(dst, "null"...)
@@ -107,15 +111,17 @@ func appendArrayJSON(dst []byte, array Value) []byte {
 
 func appendMapJSON(dst []byte, entries Value) []byte {
 	dst = append(dst, '{')
+	start, elementCount := len(dst), 0
 	var key []byte
-	isKey := true
 	for element := range entries.Elements() {
-		if isKey {
+		if elementCount++; elementCount%2 == 1 {
 			key = element.Data
 		} else {
 			dst = append(AppendValueJSON(appendKeyJSON(dst, key), element), ',')
 		}
-		isKey = !isKey
+	}
+	if elementCount == 2 && IsReservedKey(key) {
+		dst = slices.Insert(dst, start+len(`"`), '$')
 	}
 	return closeContainer(dst, '}')
 }
@@ -128,14 +134,4 @@ func closeContainer(dst []byte, bracket byte) []byte {
 		dst = dst[:last]
 	}
 	return append(dst, bracket)
-}
-
-func hasOnlyTagKey(entries Value) bool {
-	elementCount := 0
-	for element := range entries.Elements() {
-		if elementCount++; elementCount == 1 && !IsTag(element.Data) || elementCount > 2 {
-			return false
-		}
-	}
-	return elementCount == 2
 }

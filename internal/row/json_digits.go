@@ -1,0 +1,42 @@
+package row
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// splitDigits returns the eight decimal digits of number, which is below 1e8, one per byte with the most significant
+// digit in the lowest byte. Each step halves all groups of digits with one multiplication by a reciprocal.
+func splitDigits(number uint64) uint64 {
+	quads := number/1e4 | number%1e4<<32
+	hundreds := quads * 10486 >> 20 & 0x0000007F_0000007F
+	pairs := hundreds | (quads-hundreds*100)<<16
+	tens := pairs * 103 >> 10 & 0x000F_000F_000F_000F
+	return tens | (pairs-tens*10)<<8
+}
+
+// appendEightDigits appends number, which is below 1e8, with leading zeros.
+func appendEightDigits(dst []byte, number uint64) []byte {
+	return binary.LittleEndian.AppendUint64(dst, splitDigits(number)|lowBits*'0')
+}
+
+// appendDecimal is strconv.AppendUint in base 10, without its intermediate buffer.
+func appendDecimal(dst []byte, number uint64) []byte {
+	if number >= 1e8 {
+		return appendEightDigits(appendDecimal(dst, number/1e8), number%1e8)
+	}
+	digits := splitDigits(number)
+	zeroCount := bits.TrailingZeros64(digits|1<<56) / 8
+	dst = binary.LittleEndian.AppendUint64(dst, (digits|lowBits*'0')>>(8*zeroCount))
+	return dst[:len(dst)-zeroCount]
+}
+
+// appendSequence appends a sequence in base 10 without allocating.
+func appendSequence(dst []byte, sequence Sequence) []byte {
+	if sequence.High == 0 {
+		return appendDecimal(dst, sequence.Low)
+	}
+	low, remainder := bits.Div64(sequence.High%1e16, sequence.Low, 1e16)
+	dst = appendSequence(dst, Sequence{sequence.High / 1e16, low})
+	return appendEightDigits(appendEightDigits(dst, remainder/1e8), remainder%1e8)
+}
