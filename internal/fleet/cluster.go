@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,13 +31,15 @@ const (
 // Options describes a cluster.
 type Options struct {
 	// Executable is the tollway binary; empty means the running executable.
-	Executable    string
+	Executable string
+	// Subcommand takes the flags of serve; empty means serve.
+	Subcommand    string
 	DataDirectory string
 	// NodeCount and BasePort are fixed when DataDirectory is first used. 0 means the stored value, else the default.
 	NodeCount, BasePort int
 	// ServeArguments are further flags of every node. They are stored, and a resume keeps those that it does not set.
 	ServeArguments []string
-	// OnExit, if not nil, is called when a node exits for any reason other than Kill or Stop.
+	// OnExit, if not nil, is called when a node exits for any reason other than Kill, Terminate or Stop.
 	OnExit func(id int, err error)
 }
 
@@ -114,7 +117,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 	}
 	settings.ServeArguments = mergeFlags(settings.ServeArguments, options.ServeArguments)
 	for id := 1; id <= settings.NodeCount; id++ {
-		node := describeNode(executable, c.directory, settings, id)
+		node := describeNode(executable, cmp.Or(options.Subcommand, "serve"), c.directory, settings, id)
 		process, err := c.startProcess(&node)
 		if err != nil {
 			return err
@@ -142,7 +145,7 @@ func findExecutable(name string) (string, error) {
 	return filepath.Abs(path)
 }
 
-func describeNode(executable, directory string, settings settings, id int) NodeInfo {
+func describeNode(executable, subcommand, directory string, settings settings, id int) NodeInfo {
 	name := "node-" + strconv.Itoa(id)
 	httpAddress := getAddress(settings.BasePort, id, httpPortOffset)
 	node := NodeInfo{
@@ -152,7 +155,7 @@ func describeNode(executable, directory string, settings settings, id int) NodeI
 		DataDirectory: filepath.Join(directory, name),
 	}
 	node.Command = append([]string{
-		executable, "serve",
+		executable, subcommand,
 		"--node-id", strconv.Itoa(id),
 		"--data-dir", node.DataDirectory,
 		"--http", httpAddress,
@@ -202,6 +205,18 @@ func (c *Cluster) Kill(id int) error {
 		return err
 	}
 	return process.stop(syscall.SIGKILL)
+}
+
+// Terminate sends SIGTERM to a node, and SIGKILL after 8 s. It returns an error unless the node exits with code 0.
+func (c *Cluster) Terminate(id int) error {
+	process, err := c.getProcess(id)
+	if err != nil {
+		return err
+	}
+	if err := process.stop(syscall.SIGTERM); err != nil || process.exitErr.state.Success() {
+		return err
+	}
+	return process.exitErr
 }
 
 // Restart starts a node again, after killing it if it is running, and updates cluster.json. It does not wait until

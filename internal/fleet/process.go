@@ -40,6 +40,14 @@ func (e *exitError) Error() string {
 	return summary + ":\n" + e.logTail
 }
 
+// GetExitCode returns the exit code in an error that was passed to Options.OnExit, or -1 if it has none.
+func GetExitCode(err error) int {
+	if exitErr, ok := errors.AsType[*exitError](err); ok {
+		return exitErr.state.ExitCode()
+	}
+	return -1
+}
+
 // startProcess runs node.Command with its output appended to the node's log, and sets node.PID.
 func (c *Cluster) startProcess(node *NodeInfo) (*process, error) {
 	id := node.ID

@@ -27,6 +27,9 @@ var errEndpointClosed = errors.New("endpoint is closed")
 
 // Endpoint is one node's client and server.
 type Endpoint struct {
+	// Interceptor, unless nil, must be set before any other use of the endpoint.
+	Interceptor Interceptor
+
 	network Network
 	address string
 	logger  *slog.Logger

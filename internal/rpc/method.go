@@ -56,7 +56,7 @@ func (h handlerFunc[Request, Response]) decodeAndHandle(ctx context.Context, pay
 // must return when its context ends. It must not modify its request, or keep the request's memory after it returns,
 // since a local caller still owns that memory. A nil response stands for the zero value.
 func (m Method[Request, Response]) Handle(e *Endpoint, handle func(context.Context, *Request) (*Response, error)) {
-	e.classes[m.Class].handlers.Store(m.Name, handlerFunc[Request, Response](handle))
+	e.classes[m.Class].handlers.Store(m.Name, interceptHandler(e.Interceptor, m.Name, handle))
 }
 
 // Call runs the method at address, at most once. It returns when ctx ends, which also cancels the handler's context.
@@ -65,6 +65,17 @@ func (m Method[Request, Response]) Handle(e *Endpoint, handle func(context.Conte
 //
 // A call to e's own address runs the handler directly, with no encoding, so the caller must not modify the response.
 func (m Method[Request, Response]) Call(ctx context.Context, e *Endpoint, address string, request *Request) (*Response, error) {
+	if e.Interceptor == nil {
+		return m.call(ctx, e, address, request)
+	}
+	if err := e.Interceptor(BeforeCall, m.Name); err != nil {
+		return nil, err
+	}
+	response, err := m.call(ctx, e, address, request)
+	return interceptResult(e.Interceptor, AfterCall, m.Name, response, err)
+}
+
+func (m Method[Request, Response]) call(ctx context.Context, e *Endpoint, address string, request *Request) (*Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, newTransportError(m.Name, address, err)
 	}
