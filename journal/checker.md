@@ -66,6 +66,7 @@ of the rest. Finding required rows was 3%.
 ## Cost of generating
 
 Reference mix as protobuf, million rows per second on one core: 0.80 at first; 0.90 after assigning attribute fields in
-place instead of copying a struct; 0.89 to 1.03 with a fast path for attributes whose lengths take one byte. Most of the rest is
-some 60 short copies per row. Pools of pregenerated values would be faster, but repeated values compress better than
+place instead of copying a struct; 0.92 (0.89 to 1.03) with a fast path for attributes whose lengths take one byte. Lookup tables
+for choices and small numbers gained 1% and were dropped. The goal of 1.0 is missed; the profile is now mostly short copies.
+Pools of pregenerated values would be faster, but repeated values compress better than
 fresh ones and would flatter the store.
