@@ -1,0 +1,87 @@
+package otlp
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/intake"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Appender commits the rows that decode finds in body, and does not retain body. *intake.Writer implements it.
+type Appender interface {
+	Append(ctx context.Context, idempotencyKey string, body []byte, decode func(body []byte, request *row.Request) error) (intake.Result, error)
+}
+
+// idempotencyKeyHeader names both the HTTP header and the gRPC metadata key.
+const idempotencyKeyHeader = "Idempotency-Key"
+
+// maxListedRejections bounds the causes in one response, which clients write to their logs.
+const maxListedRejections = 10
+
+// Field numbers of Export*ServiceResponse and Export*PartialSuccess.
+const (
+	responsePartialSuccess = 1
+	partialRejectedCount   = 1
+	partialErrorMessage    = 2
+)
+
+// permanentCodes maps the failures that a client must not retry. ResourceExhausted is retried only with RetryInfo.
+var permanentCodes = map[failure.Code]codes.Code{
+	failure.InvalidRequest:  codes.InvalidArgument,
+	failure.Unauthenticated: codes.Unauthenticated,
+	failure.Forbidden:       codes.PermissionDenied,
+	failure.TooLarge:        codes.ResourceExhausted,
+}
+
+// GetStatus converts err to the google.rpc.Status of an OTLP response. Any failure that is not the request's fault
+// is Unavailable, which every client retries.
+func GetStatus(err error) *status.Status {
+	code, ok := permanentCodes[failure.GetCode(err)]
+	if !ok {
+		code = codes.Unavailable
+	}
+	return status.New(code, strings.ToValidUTF8(err.Error(), "\uFFFD"))
+}
+
+func describeRejections(result intake.Result) string {
+	text := fmt.Appendf(nil, "%d of %d rows rejected", result.RejectedCount, result.AcceptedCount+result.RejectedCount)
+	var previousCause string
+	listedCount := 0
+	for _, rejection := range result.Rejections {
+		if rejection.Cause != previousCause && listedCount < maxListedRejections {
+			text = fmt.Appendf(text, "; index %d: %s", rejection.Index, rejection.Cause)
+			previousCause = rejection.Cause
+			listedCount++
+		}
+	}
+	return strings.ToValidUTF8(string(text), "\uFFFD")
+}
+
+// encodeProtobufResponse returns the export response, which has the same encoding for every signal.
+func encodeProtobufResponse(result intake.Result) []byte {
+	if result.RejectedCount == 0 {
+		return nil
+	}
+	partial := protowire.AppendVarint(protowire.AppendTag(nil, partialRejectedCount, protowire.VarintType), uint64(result.RejectedCount))
+	partial = protowire.AppendString(protowire.AppendTag(partial, partialErrorMessage, protowire.BytesType), describeRejections(result))
+	return protowire.AppendBytes(protowire.AppendTag(nil, responsePartialSuccess, protowire.BytesType), partial)
+}
+
+func (s *signal) encodeJSONResponse(result intake.Result) []byte {
+	if result.RejectedCount == 0 {
+		return []byte("{}")
+	}
+	encoded, _ := json.Marshal(map[string]map[string]string{ // Maps of strings always marshal.
+		"partialSuccess": {s.rejectedKey: strconv.Itoa(result.RejectedCount), "errorMessage": describeRejections(result)},
+	})
+	return encoded
+}
