@@ -1,0 +1,52 @@
+package otlp
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/workload"
+)
+
+type encodedRequest struct {
+	decode decodeFunc
+	body   []byte
+}
+
+func generateRequests(mix workload.Mix, encoding workload.Encoding, count uint32) (requests []encodedRequest) {
+	generator := workload.New(workload.Config{Seed: 1, Mix: mix})
+	for number := range count {
+		request := generator.GetRequest(number, time.Unix(0, testArrivalTime))
+		s := map[workload.Signal]*signal{workload.SignalLog: logSignal, workload.SignalMetric: metricSignal, workload.SignalSpan: spanSignal}[request.Signal]
+		decode := s.decodeProtobuf
+		if encoding == workload.EncodingJSON {
+			decode = s.decodeJSON
+		}
+		requests = append(requests, encodedRequest{decode, generator.AppendBody(nil, &request, encoding)})
+	}
+	return requests
+}
+
+// BenchmarkDecode includes Request.AddRow, but not the compression of the batches.
+func BenchmarkDecode(b *testing.B) {
+	for _, mix := range []workload.Mix{workload.MixLogs, workload.MixReference} {
+		for _, encoding := range []workload.Encoding{workload.EncodingProtobuf, workload.EncodingJSON} {
+			b.Run(fmt.Sprintf("%s/%s", mix, encoding), func(b *testing.B) {
+				requests := generateRequests(mix, encoding, 200)
+				var request row.Request
+				var rowCount, byteCount int
+				b.ReportAllocs()
+				for b.Loop() {
+					for _, encoded := range requests {
+						request.Reset(testOptions)
+						requireNoError(b, encoded.decode(encoded.body, &request))
+						rowCount, byteCount = rowCount+request.AcceptedCount, byteCount+len(encoded.body)
+					}
+				}
+				b.ReportMetric(float64(rowCount)/b.Elapsed().Seconds(), "rows/s")
+				b.ReportMetric(float64(byteCount)/float64(rowCount), "B/row")
+			})
+		}
+	}
+}
