@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -21,11 +20,10 @@ type cursor struct {
 	hasMatch, isExhausted bool
 	sourceIndex           int
 
-	// part is set from run, if there is one, when the merge first reaches the cursor.
-	part *Part
-	run  *journalRun
-	// offsetLimit is the first batch offset that the source excludes.
-	offsetLimit uint64
+	// In a journal, part is loaded from run, which belongs to prefix, when the merge first reaches the cursor.
+	part   *Part
+	run    *journalRun
+	prefix *journalPrefix
 	*partScan
 }
 
@@ -67,7 +65,7 @@ func (r *indexRange) takeNext(count int, descending bool) indexRange {
 }
 
 func (p *Part) addCursors(s *scanner, sourceIndex int) {
-	s.addCursor(cursor{sourceIndex: sourceIndex, part: p, offsetLimit: math.MaxUint64}, p.info.Summary.MinTime, p.info.Summary.MaxTime)
+	s.addCursor(cursor{sourceIndex: sourceIndex, part: p}, p.info.Summary.MinTime, p.info.Summary.MaxTime)
 }
 
 // raiseBound moves the bound in scan order, given that the next rows have times from minTime to maxTime.
@@ -95,7 +93,7 @@ func (c *cursor) advance(s *scanner) (err error) {
 
 func (c *cursor) openPart(s *scanner) (err error) {
 	if c.run != nil {
-		if c.part, err = c.run.loadPart(&s.pacer); err != nil {
+		if c.part, err = c.run.loadPart(c.prefix.index.cache, &s.pacer); err != nil {
 			return err
 		}
 	}
@@ -144,10 +142,11 @@ func (c *cursor) filterWindow(s *scanner) (err error) {
 		return err
 	}
 	needsSnapshot := s.Snapshot != nil && !s.Snapshot.ContainsShards(reader.dictionary.minShard, reader.dictionary.maxShard)
-	if needsSnapshot || c.run != nil {
+	needsLength := c.run != nil && c.run.end > c.prefix.length
+	if needsSnapshot || needsLength {
 		c.matches = slices.DeleteFunc(c.matches, func(rowIndex uint16) bool {
 			position := reader.getOrigin(int(rowIndex)).position
-			return uint64(position.Offset) >= c.offsetLimit || needsSnapshot && !s.Snapshot.Contains(position)
+			return needsLength && position.Offset >= c.prefix.length || needsSnapshot && !s.Snapshot.Contains(position)
 		})
 	}
 	if s.Descending {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
@@ -18,133 +17,117 @@ const (
 	bytesPerWeight = 512
 	// mergeFanIn is the number of runs of one tier that are merged. It is also the ratio between the tiers' weights.
 	mergeFanIn = 16
+	// batchesPerRead bounds one read, so that a caller that has yielded skips what others have read meanwhile.
+	batchesPerRead = 256
 )
 
-// JournalIndex is the in-memory index of one shard. It grows only when a query asks for a longer prefix, and it is
-// safe for concurrent use.
+// JournalIndex is the in-memory index of one shard. It grows only when a query asks for a longer prefix. It is safe
+// for concurrent use, and holds no lock while it reads or yields.
 type JournalIndex struct {
 	shard row.ShardID
 	cache *Cache
-	// readLock is held while the index is extended.
-	readLock yieldingLock
-	// runs covers the offsets from 0 without a gap. The slice is immutable.
-	runs atomic.Pointer[[]*journalRun]
 
-	offsetMutex sync.RWMutex
+	mutex sync.Mutex
+	// runs covers the offsets from 0 without a gap. Its elements are never overwritten.
+	runs []*journalRun
+	// pending holds the batches after runs that have been read but that no prefix includes yet.
+	pending *journalRun
 	// firstOffsets maps hashRequest to the first batch with that hash, which tells Fetch the run to try first.
 	firstOffsets map[uint64]uint32
 }
 
 // NewJournalIndex returns an empty index of the shard.
 func NewJournalIndex(shard row.ShardID, cache *Cache) *JournalIndex {
-	x := &JournalIndex{shard: shard, cache: cache, readLock: newYieldingLock(), firstOffsets: map[uint64]uint32{}}
-	x.runs.Store(new([]*journalRun))
-	return x
+	return &JournalIndex{shard: shard, cache: cache, pending: newJournalRun(shard, 0), firstOffsets: map[uint64]uint32{}}
 }
 
 func hashRequest(node row.NodeID, sequence row.Sequence) uint64 {
 	return row.HashOrigin(node, sequence, row.Position{})
 }
 
-// GetPrefix returns the source of exactly the first length batches. It calls read for those that no earlier call
-// has read, and only copies them: Scan and Fetch index the runs that they need.
+// GetPrefix returns the source of exactly the first length batches. It calls read for those that no other call has
+// read yet, and only copies them: Scan and Fetch index the runs that they need.
 //
-// yield is optional. It is called during this call and during a Fetch from the result. Other callers may be waiting
-// for the work in progress; they call their own yield function meanwhile.
+// yield is optional. It is called during this call, and during a Fetch from the result that has to index a run.
 func (x *JournalIndex) GetPrefix(
 	length uint32, read func(from, to uint32, visit func(offset uint32, batch []byte) error) error, yield func(),
 ) (Source, error) {
-	if getLength(*x.runs.Load()) < length {
-		if err := x.extendRuns(length, read, &pacing.Pacer{Yield: yield}); err != nil {
+	pacer := pacing.Pacer{Yield: yield}
+	for {
+		runs, next := x.getRuns(length)
+		if next >= length {
+			return &journalPrefix{index: x, runs: runs, length: length, yield: yield}, nil
+		}
+		end := next + min(length-next, batchesPerRead)
+		if err := read(next, end, func(offset uint32, batch []byte) error {
+			if offset != next || offset == end {
+				return newCorruptError("shard %d: read offset %d, expected offset %d below %d", x.shard, offset, next, end)
+			}
+			next++
+			pacer.AddWork(500 + len(batch)/2)
+			return x.addBatch(offset, batch)
+		}); err != nil {
 			return nil, err
 		}
+		if next != end {
+			return nil, failure.Errorf(failure.Missing, "shard %d: read ended at offset %d, expected %d", x.shard, next, end)
+		}
 	}
-	runs := *x.runs.Load()
-	count := sort.Search(len(runs), func(index int) bool { return runs[index].start >= length })
-	return &journalPrefix{index: x, runs: runs[:count], length: length, yield: yield}, nil
 }
 
-func getLength(runs []*journalRun) uint32 {
-	if len(runs) == 0 {
-		return 0
+// getRuns returns the number of batches read so far and, if that is at least length, the runs of that prefix.
+func (x *JournalIndex) getRuns(length uint32) (runs []*journalRun, batchCount uint32) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.pending.start < length && length <= x.pending.end {
+		x.publishPendingLocked()
 	}
-	return runs[len(runs)-1].end
+	return x.runs[:sort.Search(len(x.runs), func(index int) bool { return x.runs[index].start >= length })], x.pending.end
 }
 
-func (x *JournalIndex) extendRuns(
-	length uint32, read func(from, to uint32, visit func(offset uint32, batch []byte) error) error, pacer *pacing.Pacer,
-) error {
-	x.readLock.lock(pacer)
-	defer x.readLock.unlock()
-	start := getLength(*x.runs.Load())
-	if start >= length {
+// addBatch adds the batch at offset, unless a concurrent caller already has.
+func (x *JournalIndex) addBatch(offset uint32, batch []byte) error {
+	header, err := row.ParseBatchHeader(batch)
+	if err != nil {
+		return newCorruptError("shard %d, offset %d: %w", x.shard, offset, err)
+	}
+	hash := hashRequest(header.Node, header.Sequence)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if offset < x.pending.end {
 		return nil
 	}
-	run, content := x.newRun(start)
-	err := read(start, length, func(offset uint32, batch []byte) error {
-		header, err := row.ParseBatchHeader(batch)
-		if err != nil {
-			return newCorruptError("shard %d, offset %d: %w", x.shard, offset, err)
-		}
-		if offset != run.end || offset >= length {
-			return newCorruptError("shard %d: read offset %d, expected offset %d of %d batches", x.shard, offset, run.end, length)
-		}
-		x.addRequest(hashRequest(header.Node, header.Sequence), offset)
-		run.summary.Add(header.Summarize(row.Position{Shard: x.shard, Offset: offset}))
-		run.end, run.weight = offset+1, run.weight+int(max(1, header.RowCount, header.DecodedSize/bytesPerWeight))
-		content.batches, content.batchSize = append(content.batches, slices.Clone(batch)), content.batchSize+int64(len(batch))
-		if run.isFinal() {
-			run.cache = x.cache
-			x.publishRun(run)
-			run, content = x.newRun(offset + 1)
-		}
-		pacer.AddWork(500 + len(batch)/2)
-		return nil
-	})
-	if run.end > run.start {
-		x.publishRun(run)
-	}
-	if err == nil && run.end != length {
-		return failure.Errorf(failure.Missing, "shard %d: read %d batches, expected %d", x.shard, run.end, length)
-	}
-	return err
-}
-
-func (x *JournalIndex) newRun(start uint32) (*journalRun, *runContent) {
-	run, content := &journalRun{shard: x.shard, start: start, end: start, buildLock: newYieldingLock()}, new(runContent)
-	run.content.Store(content)
-	return run, content
-}
-
-func (x *JournalIndex) addRequest(hash uint64, offset uint32) {
-	x.offsetMutex.Lock()
-	defer x.offsetMutex.Unlock()
 	if _, ok := x.firstOffsets[hash]; !ok {
 		x.firstOffsets[hash] = offset
 	}
+	if x.pending.addBatch(header, batch); x.pending.isFinal() {
+		x.publishPendingLocked()
+	}
+	return nil
 }
 
-// publishRun appends a run, and merges the trailing runs if they are heavy enough to be final or are too many.
-func (x *JournalIndex) publishRun(run *journalRun) {
-	runs := append(slices.Clip(*x.runs.Load()), run)
+// publishPendingLocked appends the pending run, and merges the trailing runs if together they are final, or if a
+// tier has too many. So each row is encoded at most once per tier.
+func (x *JournalIndex) publishPendingLocked() {
+	run := x.pending
+	x.runs, x.pending = append(x.runs, run), newJournalRun(x.shard, run.end)
 	for tierWeight := finalRunWeight; tierWeight > 1; tierWeight /= mergeFanIn {
-		start, weight := len(runs)-1, run.weight
-		for start > 0 && runs[start-1].weight < tierWeight {
-			start, weight = start-1, weight+runs[start-1].weight
+		start, weight := len(x.runs)-1, run.weight
+		for start > 0 && x.runs[start-1].weight < tierWeight {
+			start, weight = start-1, weight+x.runs[start-1].weight
 		}
-		if count := len(runs) - start; count > 1 && weight >= tierWeight && (tierWeight == finalRunWeight || count >= mergeFanIn) {
-			runs = append(runs[:start], mergeRuns(runs[start:], x.cache))
-			clear(runs[len(runs):cap(runs)])
-			break
+		if count := len(x.runs) - start; count > 1 && weight >= tierWeight && (tierWeight == finalRunWeight || count >= mergeFanIn) {
+			x.runs = append(slices.Clip(x.runs[:start]), mergeRuns(x.runs[start:]))
+			return
 		}
 	}
-	x.runs.Store(&runs)
 }
 
 // GetMemorySize returns the number of bytes that the index holds outside the shared cache.
 func (x *JournalIndex) GetMemorySize() int64 {
-	runs := *x.runs.Load()
-	size := 32 * int64(getLength(runs))
+	x.mutex.Lock()
+	runs, size := x.runs, x.pending.getMemorySize()+32*int64(len(x.firstOffsets))
+	x.mutex.Unlock()
 	for _, run := range runs {
 		size += run.getMemorySize()
 	}
@@ -162,7 +145,7 @@ type journalPrefix struct {
 func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
 	for _, run := range p.runs {
 		if run.summary.RowCount > 0 {
-			s.addCursor(cursor{sourceIndex: sourceIndex, run: run, offsetLimit: uint64(p.length)}, run.summary.MinTime, run.summary.MaxTime)
+			s.addCursor(cursor{sourceIndex: sourceIndex, run: run, prefix: p}, run.summary.MinTime, run.summary.MaxTime)
 		}
 	}
 }
@@ -177,7 +160,7 @@ func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) erro
 				continue
 			}
 			if readers[runIndex] == nil {
-				part, err := run.loadPart(pacer)
+				part, err := run.loadPart(p.index.cache, pacer)
 				if err != nil {
 					return nil, -1, err
 				}
@@ -194,8 +177,8 @@ func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) erro
 
 // findFirstRun returns the index of the first run that can hold key, or the run count.
 func (p *journalPrefix) findFirstRun(key row.Key) int {
-	p.index.offsetMutex.RLock()
+	p.index.mutex.Lock()
 	offset, ok := p.index.firstOffsets[hashRequest(key.Node, key.Sequence)]
-	p.index.offsetMutex.RUnlock()
+	p.index.mutex.Unlock()
 	return sort.Search(len(p.runs), func(index int) bool { return ok && p.runs[index].end > offset })
 }

@@ -2,36 +2,15 @@ package segment
 
 import (
 	"bytes"
+	"iter"
 	"math"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
-
-// lockPollInterval is how long a goroutine waits for a yieldingLock between two yields.
-const lockPollInterval = 200 * time.Microsecond
-
-// yieldingLock is a mutex whose holder may yield. Its waiters yield too, so the holder can always resume, even if
-// yielding means giving up one of a bounded number of worker slots.
-type yieldingLock chan struct{}
-
-func newYieldingLock() yieldingLock { return make(yieldingLock, 1) }
-
-func (l yieldingLock) lock(pacer *pacing.Pacer) {
-	for {
-		select {
-		case l <- struct{}{}:
-			return
-		case <-time.After(lockPollInterval):
-			pacer.YieldNow()
-		}
-	}
-}
-
-func (l yieldingLock) unlock() { <-l }
 
 // journalRun holds consecutive batches of a shard. It sorts and indexes them into a part when a scan first reaches
 // its time bounds, which the batch headers give.
@@ -41,12 +20,12 @@ type journalRun struct {
 	start, end uint32
 	summary    row.Summary
 	// weight counts the rows, and large rows more than once.
-	weight int
-	// cache is nil for a run that will be merged. Such a run has a private cache that is freed with it.
-	cache *Cache
+	weight  int
+	content atomic.Pointer[runContent]
 
-	buildLock yieldingLock
-	content   atomic.Pointer[runContent]
+	buildMutex sync.Mutex
+	// resumeBuild runs the build in progress, if there is one, up to its next yield.
+	resumeBuild func() (struct{}, bool)
 }
 
 // runContent has the encoded batches of a run until it is final and built, and its part once it is built.
@@ -54,56 +33,77 @@ type runContent struct {
 	batches   [][]byte
 	batchSize int64
 	part      *Part
+	buildErr  error
 }
 
 func (r *journalRun) isFinal() bool { return r.weight >= finalRunWeight }
 
-// mergeRuns returns an unbuilt run with the batches of consecutive runs that are not final.
-func mergeRuns(runs []*journalRun, cache *Cache) *journalRun {
-	merged, content := &journalRun{shard: runs[0].shard, start: runs[0].start, buildLock: newYieldingLock()}, new(runContent)
+func newJournalRun(shard row.ShardID, start uint32) *journalRun {
+	run := &journalRun{shard: shard, start: start, end: start}
+	run.content.Store(new(runContent))
+	return run
+}
+
+// addBatch copies the next batch into a run that is not yet published.
+func (r *journalRun) addBatch(header row.BatchHeader, batch []byte) {
+	r.summary.Add(header.Summarize(row.Position{Shard: r.shard, Offset: r.end}))
+	r.end, r.weight = r.end+1, r.weight+int(max(1, header.RowCount, header.DecodedSize/bytesPerWeight))
+	content := r.content.Load()
+	content.batches, content.batchSize = append(content.batches, bytes.Clone(batch)), content.batchSize+int64(len(batch))
+}
+
+// mergeRuns returns an unbuilt run with the batches of consecutive runs, which still have theirs.
+func mergeRuns(runs []*journalRun) *journalRun {
+	merged := newJournalRun(runs[0].shard, runs[0].start)
+	content := merged.content.Load()
 	for _, run := range runs {
 		merged.end, merged.weight = run.end, merged.weight+run.weight
 		merged.summary.Add(run.summary)
 		source := run.content.Load()
 		content.batches, content.batchSize = append(content.batches, source.batches...), content.batchSize+source.batchSize
 	}
-	if merged.content.Store(content); merged.isFinal() {
-		merged.cache = cache
-	}
 	return merged
 }
 
-// loadPart returns the run's part. Concurrent callers share one build.
-func (r *journalRun) loadPart(pacer *pacing.Pacer) (*Part, error) {
-	if part := r.content.Load().part; part != nil {
-		return part, nil
+// loadPart returns the run's part. The build is a coroutine that any caller resumes, so concurrent callers share it
+// and none waits for one that has yielded.
+func (r *journalRun) loadPart(cache *Cache, pacer *pacing.Pacer) (*Part, error) {
+	for {
+		if content := r.content.Load(); content.isBuilt() {
+			return content.part, content.buildErr
+		}
+		r.advanceBuild(cache)
+		pacer.YieldNow()
 	}
-	r.buildLock.lock(pacer)
-	defer r.buildLock.unlock()
-	content := *r.content.Load()
-	if content.part != nil {
-		return content.part, nil
-	}
-	var err error
-	if content.part, err = r.buildPart(content.batches, pacer); err != nil {
-		return nil, err
-	}
-	if r.isFinal() {
-		content.batches, content.batchSize = nil, 0
-	}
-	r.content.Store(&content)
-	return content.part, nil
 }
 
-func (r *journalRun) buildPart(batches [][]byte, pacer *pacing.Pacer) (part *Part, err error) {
-	cache := r.cache
+func (c *runContent) isBuilt() bool { return c.part != nil || c.buildErr != nil }
+
+func (r *journalRun) advanceBuild(cache *Cache) {
+	r.buildMutex.Lock()
+	defer r.buildMutex.Unlock()
+	if r.resumeBuild == nil {
+		// Callers resume the coroutine until it returns, so it needs no stop function.
+		r.resumeBuild, _ = iter.Pull(func(suspend func(struct{}) bool) {
+			content := *r.content.Load()
+			if content.part, content.buildErr = r.buildPart(content.batches, cache, func() { suspend(struct{}{}) }); r.isFinal() {
+				content.batches, content.batchSize = nil, 0
+			}
+			r.content.Store(&content)
+		})
+	}
+	r.resumeBuild()
+}
+
+func (r *journalRun) buildPart(batches [][]byte, cache *Cache, yield func()) (part *Part, err error) {
 	if !r.isFinal() {
+		// The run will soon be merged. A private cache is freed with it, and evicts nothing useful.
 		cache = NewCache(math.MaxInt64)
 	}
 	// A run is always one part. It exceeds finalRunWeight by less than one request, which bounds its size.
 	builder := NewBuilder(BuilderOptions{
 		geometry: &geometry{blockRows: 1024, blockSize: 256 << 10, dictionarySize: 1 << 20, isFast: true},
-		Yield:    pacer.Yield,
+		Yield:    yield,
 		Emit: func(file []byte, info catalog.PartInfo) (err error) {
 			part, err = OpenPart(bytes.NewReader(file), info, cache)
 			return err

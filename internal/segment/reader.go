@@ -36,11 +36,9 @@ func (r *partReader) loadBlock(blockIndex int) error {
 		return nil
 	}
 	f := r.part.blocks[blockIndex]
-	d, err := r.dictionary, error(nil)
-	if r.block == nil || f.dictionaryIndex != r.part.blocks[r.blockIndex].dictionaryIndex {
-		if d, err = r.loadDictionary(&r.part.frames[f.dictionaryIndex]); err != nil {
-			return err
-		}
+	d, err := r.loadDictionary(f.dictionaryIndex)
+	if err != nil {
+		return err
 	}
 	key := r.getCacheKey(f.frame)
 	b, _ := r.cache.getValue(key).(*block)
@@ -61,9 +59,14 @@ func (r *partReader) loadBlock(blockIndex int) error {
 	return nil
 }
 
-func (r *partReader) loadDictionary(f *frame) (*dictionary, error) {
+func (r *partReader) loadDictionary(frameIndex int) (*dictionary, error) {
+	f := &r.part.frames[frameIndex]
 	key := r.getCacheKey(f)
+	// The lookup comes first, so that a dictionary is as recently used as its blocks.
 	d, _ := r.cache.getValue(key).(*dictionary)
+	if r.block != nil && r.part.blocks[r.blockIndex].dictionaryIndex == frameIndex {
+		return r.dictionary, nil
+	}
 	if d != nil {
 		return d, nil
 	}

@@ -27,7 +27,7 @@ type ScanRequest struct {
 	Limit int
 	// Deadline stops the scan as soon as it has made some progress.
 	Deadline time.Time
-	// Yield is called after about every 200 µs of work, or of waiting for another scan to index a journal.
+	// Yield is called after about every 200 µs of work, with no lock held.
 	Yield func()
 }
 
