@@ -1,0 +1,205 @@
+package filter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// checkPruning reports whether value matches, and fails if it does although a pruning rule excludes it.
+func checkPruning(t *testing.T, query string, predicate *Predicate, value row.Value) bool {
+	t.Helper()
+	if !predicate.Matches(value) {
+		return false
+	}
+	required, canMatch := predicate.GetRequiredTokens(value.Kind)
+	tokens, text := AppendTokens(nil, value), row.AppendValueJSON(nil, value)
+	if !canMatch || slices.ContainsFunc(required, func(token uint64) bool { return !slices.Contains(tokens, token) }) {
+		t.Fatalf("query %s matches %s, but its tokens exclude it (canMatch = %t)", query, text, canMatch)
+	}
+	if value.Kind == row.KindString && !bytes.Contains(value.Data, predicate.GetRequiredLiteral()) {
+		t.Fatalf("query %s matches %s, which lacks the literal %q", query, text, predicate.GetRequiredLiteral())
+	}
+	if isNumber(value.Kind) {
+		if number, _ := strconv.ParseFloat(string(row.AppendValueText(nil, value)), 64); !predicate.MayMatchNumbers(number, number) {
+			t.Fatalf("query %s matches %s, but its bounds exclude it", query, text)
+		}
+	}
+	return true
+}
+
+func quote(text string) string {
+	quoted, _ := json.Marshal(text)
+	return string(quoted)
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func generateText(random *rand.Rand) (text string) {
+	for range random.IntN(8) {
+		text += pick(random, "a", "A", "k", "\u212A", "s", "ſ", "é", "É", "ι", "\u0345", "語", "_", "5", "0", "abcdefg",
+			" ", " ", "-", ".", "\n", "\x00", "\xC3", "\xA9", "\uFFFD", "—")
+	}
+	return text
+}
+
+func generateValue(random *rand.Rand) row.Value {
+	integer := pick[int64](random, 0, 5, -5, 50, 1<<53, math.MaxInt64, math.MinInt64) + random.Int64N(3) - 1
+	switch random.IntN(12) {
+	case 0:
+		return newInt(integer)
+	case 1:
+		return newUint(uint64(integer))
+	case 2:
+		return newFloat(float64(integer) * pick(random, 1, -1, 0.1, 1e-9, 1e30, math.Inf(1)))
+	case 3:
+		return pick(random, row.Value{}, row.Value{Kind: row.KindBool, Data: []byte{1}}, newString(strconv.FormatInt(integer, 10)))
+	case 4:
+		return row.Value{Kind: pick(random, row.KindID, row.KindTime), Data: binary.LittleEndian.AppendUint64(nil, uint64(integer))}
+	case 5:
+		return newContainer(pick(random, row.KindArray, row.KindMap), newString(generateText(random)), generateValue(random))
+	}
+	return row.Value{Kind: pick(random, row.KindString, row.KindString, row.KindBytes), Data: []byte(generateText(random))}
+}
+
+// generateQuery derives a query from a part of value, so that many queries match.
+func generateQuery(random *rand.Rand, value row.Value) string {
+	if elements := slices.Collect(value.Elements()); value.Kind >= row.KindArray {
+		return generateQuery(random, pick(random, elements...))
+	}
+	text := row.AppendValueText(nil, value)
+	if isText(value.Kind) {
+		text = value.Data
+	}
+	if random.IntN(2) == 0 {
+		text = text[random.IntN(len(text)+1):]
+		text = text[:random.IntN(len(text)+1)]
+	}
+	if random.IntN(4) == 0 {
+		text = bytes.ToUpper(text)
+	}
+	switch random.IntN(5) {
+	case 0:
+		return "f:" + string(text)
+	case 1:
+		pattern := pick(random, "", "^", "(?m)^", `\b`, "(?i)", "(?i)^", "x?") + "(" + regexp.QuoteMeta(string(text)) + ")" +
+			pick(random, "", "$", `\b`, "+", "*", "{2}", "|x", ".")
+		return "f=~" + quote(pattern)
+	}
+	return pick(random, "f:", "f:", "f=", "f=", "f>", "f>=", "f<", "f<=") + string(row.AppendValueJSON(nil, newString(string(text))))
+}
+
+func TestPruningKeepsEveryMatch(t *testing.T) {
+	random, matchCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 40_000 {
+		value := generateValue(random)
+		query := generateQuery(random, value)
+		expression, err := Parse(query)
+		if err != nil || expression.Predicate == nil {
+			continue
+		}
+		if checkPruning(t, query, expression.Predicate, value) {
+			matchCount++
+		}
+		checkPruning(t, query, expression.Predicate, generateValue(random))
+	}
+	if matchCount < 10_000 {
+		t.Errorf("only %d generated queries matched", matchCount)
+	}
+}
+
+func TestRequiredTokensAreWholeWords(t *testing.T) {
+	for query, words := range map[string]string{
+		`Gateway`: "gateway", `user-42`: "user 42", `body="a b"`: "a b", `"way unr"`: "", `"a b c."`: "b c",
+		`body=~"^gate"`: "", `body=~"^gate way$"`: "gate way", `body=~"\\bgate\\b"`: "", `body=~"(?i)a b c( d )?"`: "b",
+	} {
+		actual, _ := mustParse(t, query).Predicate.GetRequiredTokens(row.KindString)
+		if !slices.Equal(actual, AppendTokens(nil, newString(words))) {
+			t.Errorf("query %s requires %d tokens, expected those of %q", query, len(actual), words)
+		}
+	}
+}
+
+// Stored block filters depend on these values. A change needs a new version of the Segment format.
+func TestTokensAreStable(t *testing.T) {
+	id := row.Value{Kind: row.KindID, Data: []byte{1, 2}}
+	actual := AppendTokens(nil, newContainer(row.KindArray, newString("Timeout unreachable é"), newInt(-5), newFloat(1.5), id))
+	expected := []uint64{0xfb1da33ef6605852, 0xfa14db6bde4c400f, 0x769d08ca9bb19fae, 0x49e797c7bfc5487d, 0xefd20a3ed767493b, 0x8130b77ddef5807}
+	if !slices.Equal(actual, expected) || unicode.Version != "15.0.0" {
+		t.Errorf("tokens = %#x with Unicode %s, expected %#x with Unicode 15.0.0", actual, unicode.Version, expected)
+	}
+}
+
+func TestTokensAreWellMixed(t *testing.T) {
+	const wordCount = 1 << 16
+	var byteCounts [8][256]int
+	distinct := map[uint64]bool{}
+	for index := range wordCount {
+		token := AppendTokens(nil, pick(rand.New(rand.NewPCG(uint64(index), 0)), newString(strconv.Itoa(index)), newInt(int64(index))))[0]
+		distinct[token] = true
+		for byteIndex := range byteCounts {
+			byteCounts[byteIndex][byte(token>>(8*byteIndex))]++
+		}
+	}
+	for byteIndex, counts := range byteCounts { // The mean is 256 and the standard deviation is 16.
+		if low, high := slices.Min(counts[:]), slices.Max(counts[:]); low < 176 || high > 336 || len(distinct) != wordCount {
+			t.Errorf("byte %d has counts from %d to %d among %d distinct tokens", byteIndex, low, high, len(distinct))
+		}
+	}
+}
+
+// FuzzWords compares the tokenizer and the word matcher with splitting by package unicode and strings.EqualFold.
+func FuzzWords(f *testing.F) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		f.Add(generateText(random)+generateText(random), generateText(random))
+	}
+	isSeparator := func(character rune) bool {
+		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '_'
+	}
+	f.Fuzz(func(t *testing.T, text, otherText string) {
+		words, tokens := strings.FieldsFunc(text, isSeparator), AppendTokens(nil, newString(text))
+		if len(tokens) != len(words) {
+			t.Fatalf("%d tokens for the words %q", len(tokens), words)
+		}
+		for _, word := range strings.FieldsFunc(strings.ToUpper(text)+" "+otherText, isSeparator) {
+			expected := slices.ContainsFunc(words, func(other string) bool { return strings.EqualFold(word, other) })
+			search := newWordSearch(word)
+			if search.Matches(newString(text)) != expected || slices.Contains(tokens, search.tokens[0]) != expected {
+				t.Fatalf("word %q in %q: expected a match and a token = %t", word, text, expected)
+			}
+		}
+	})
+}
+
+// FuzzRegex compares the prefilter and the DFA with package regexp.
+func FuzzRegex(f *testing.F) {
+	for _, pattern := range []string{
+		``, `^gate`, `a+b$`, `(?m)^b$`, `\bway\b`, `\Bay`, `(?i)GATE\w+ \d{2,}`, `a.{9}b`, `(?s)a.b|^$`, `[^a-z ]`, `(^|x)*g`, `é|\x{FFFD}`, `[^\x00-\x{10FFFF}]`,
+	} {
+		for _, text := range []string{"", "gateway 502", "a\nb\n", "aab", "é\xFF way", "aababbaaabaaabbbababbb"} {
+			f.Add(pattern, text)
+		}
+	}
+	f.Fuzz(func(t *testing.T, pattern, text string) {
+		query := "f=~" + quote(pattern)
+		expression, err := Parse(query)
+		reference, referenceErr := regexp.Compile(pattern)
+		if err != nil || referenceErr != nil {
+			return
+		}
+		if actual := checkPruning(t, query, expression.Predicate, newString(text)); actual != reference.MatchString(text) {
+			t.Fatalf("pattern %q on %q: matched = %t", pattern, text, actual)
+		}
+	})
+}

@@ -1,0 +1,155 @@
+package row
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"unicode/utf8"
+)
+
+func newJSONTestString(text string) Value { return Value{KindString, []byte(text)} }
+
+func newJSONTestFloat(number float64) Value {
+	return Value{KindFloat, binary.LittleEndian.AppendUint64(nil, math.Float64bits(number))}
+}
+
+func newJSONTestContainer(kind Kind, elements ...Value) Value {
+	container := Value{Kind: kind}
+	for _, element := range elements {
+		container.Data = AppendElement(container.Data, element)
+	}
+	return container
+}
+
+func TestAppendValueJSON(t *testing.T) {
+	text, float, container := newJSONTestString, newJSONTestFloat, newJSONTestContainer
+	for expected, value := range map[string]Value{
+		`null`:                             {},
+		`true`:                             {KindBool, []byte{1}},
+		`-9223372036854775808`:             {KindInt, binary.AppendVarint(nil, math.MinInt64)},
+		`18446744073709551615`:             {KindUint, binary.AppendUvarint(nil, math.MaxUint64)},
+		`[502.0,-0.0,0.1,1e+21,1e-07]`:     container(KindArray, float(502), float(math.Copysign(0, -1)), float(0.1), float(1e21), float(1e-7)),
+		`{"$float":"NaN"}`:                 float(math.NaN()),
+		`{"$float":"-Infinity"}`:           float(math.Inf(-1)),
+		`{"$bytes":"AP8="}`:                {KindBytes, []byte{0, 0xFF}},
+		`"00ab"`:                           {KindID, []byte{0, 0xAB}},
+		`"2554-07-21T23:34:33.709551615Z"`: {KindTime, binary.LittleEndian.AppendUint64(nil, math.MaxUint64)},
+		`"\"\\\n\u0000é<"`:                 text("\"\\\n\x00é<"),
+		"\"a\U0010FEC3(b\uFFFD\"":          text("a\xC3(b\uFFFD"),
+		"{\"\U0010FEFF\":[]}":              container(KindMap, text("\xFF"), container(KindArray)),
+		`{"$$float":"NaN"}`:                container(KindMap, text("$float"), text("NaN")),
+		`{"$$$bytes":{}}`:                  container(KindMap, text("$$bytes"), container(KindMap)),
+		`{"a":null,"$float":null}`:         container(KindMap, text("a"), Value{}, text("$float"), Value{}),
+	} {
+		if actual := string(AppendValueJSON(nil, value)); actual != expected {
+			t.Errorf("JSON = %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func TestAppendJSON(t *testing.T) {
+	r := Row{Key: Key{Time: -1}}
+	expected := `{"time":"1969-12-31T23:59:59.999999999Z","node":0,"sequence":"0","index":0,"group":0,"resource":{},"attributes":{}}`
+	if actual := string(AppendJSON(nil, 0, r)); actual != expected {
+		t.Errorf("JSON = %s, expected %s", actual, expected)
+	}
+	r.Key = Key{Time: 1799348400_000000089, Node: 3, Sequence: Sequence{math.MaxUint64, math.MaxUint64}, Index: 7}
+	r.Shared.Add(SectionResource, []byte("service.name"), newJSONTestString("checkout"))
+	r.Shared.Add(SectionTop, []byte("signal"), newJSONTestString("log"))
+	r.Own.Add(SectionAttributes, []byte("a"), Value{})
+	r.Own.Add(SectionTop, []byte("body"), newJSONTestString("text"))
+	r.Own.Add(SectionAttributes, []byte("b"), newJSONTestFloat(1))
+	expected = `{"time":"2027-01-07T19:00:00.000000089Z","node":3,"sequence":"340282366920938463463374607431768211455","index":7,` +
+		`"group":4,"signal":"log","resource":{"service.name":"checkout"},"attributes":{"a":null,"b":1.0},"body":"text"}`
+	if actual := string(AppendJSON(nil, 4, r)); actual != expected {
+		t.Errorf("JSON = %s, expected %s", actual, expected)
+	}
+}
+
+// The rows share buffers and often differ only in shape, so a cache that trusts addresses or values alone fails.
+func TestJSONEncoderCachesByContent(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var encoder JSONEncoder
+	var r Row
+	for range 20_000 {
+		r.Shared.Reset()
+		r.Own.Reset()
+		r.Key.Time = random.Int64N(4e9) - 1e9
+		for range random.IntN(4) {
+			name, kind := fmt.Appendf(nil, "%020d", random.IntN(3)), []Kind{KindString, KindID}[random.IntN(2)]
+			value := Value{kind, fmt.Appendf(nil, "%040d", random.IntN(20))}
+			r.Shared.Add(SectionResource*Section(random.IntN(2)), name, value)
+			r.Own.Add(Section(random.IntN(2)), name, value)
+		}
+		actual, expected := encoder.Append(nil, 1, r), AppendJSON(nil, 1, r)
+		if string(actual) != string(expected) || !json.Valid(actual) {
+			t.Fatalf("JSON = %s, expected valid JSON equal to %s", actual, expected)
+		}
+	}
+}
+
+func TestAppendDecimal(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for index := range uint64(20_000) {
+		for _, number := range []uint64{index, index * 1e4, random.Uint64() >> (index % 64)} {
+			if actual := string(appendDecimal(nil, number)); actual != strconv.FormatUint(number, 10) {
+				t.Fatalf("appendDecimal(%d) = %s", number, actual)
+			}
+		}
+		sequence := Sequence{random.Uint64() >> (index % 65), random.Uint64()}
+		if actual, expected := appendSequence(nil, sequence), sequence.AppendDecimal(nil); string(actual) != string(expected) {
+			t.Fatalf("appendSequence = %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func FuzzStringJSON(f *testing.F) {
+	for character := range 256 {
+		f.Add(append([]byte("0123456789abcdefg")[:character%18], byte(character), '!', '#'))
+	}
+	f.Add([]byte("\U0010FEC3\U0010FE7F\xED\xA0\x80\xF4\x8F\xBB"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		encoded := appendStringJSON(nil, text)
+		var decoded string
+		if err := json.Unmarshal(encoded, &decoded); err != nil || !utf8.Valid(encoded) {
+			t.Fatalf("invalid JSON %q: %v", encoded, err)
+		}
+		if restored := RestoreInvalidBytes([]byte(decoded)); string(restored) != string(text) {
+			t.Fatalf("restored %q, expected %q", restored, text)
+		}
+	})
+}
+
+// BenchmarkJSONEncoder writes pages of 1,000 rows from 20 resources, with varied shapes and lengths.
+func BenchmarkJSONEncoder(b *testing.B) {
+	const sentence = "request to the upstream service completed after the connection pool was drained and refilled by the client library"
+	random, rows := rand.New(rand.NewPCG(5, 6)), make([]Row, 10_000)
+	for index := range rows {
+		r := &rows[index]
+		r.Key = Key{Time: 1799348400e9 + int64(index)*1e6, Node: 3, Sequence: Sequence{Low: random.Uint64() >> 20}, Index: random.Uint32N(500)}
+		r.Shared.Add(SectionTop, []byte("signal"), newJSONTestString("log"))
+		r.Shared.Add(SectionResource, []byte("service.name"), newJSONTestString("checkout"))
+		r.Shared.Add(SectionResource, []byte("k8s.pod.name"), newJSONTestString(fmt.Sprint("checkout-7d9c5b6f4-", random.IntN(20))))
+		r.Own.Add(SectionTop, []byte("severity"), newJSONTestString("INFO"))
+		r.Own.Add(SectionTop, []byte("body"), newJSONTestString(sentence[random.IntN(60):]))
+		r.Own.Add(SectionTop, []byte("trace_id"), Value{KindID, []byte(sentence[:16])})
+		r.Own.Add(SectionTop, []byte("span_id"), Value{KindID, []byte(sentence[:8])})
+		for attribute := range 1 + random.IntN(3) {
+			r.Own.Add(SectionAttributes, fmt.Append(nil, "http.text", attribute), newJSONTestString(sentence[:3+random.IntN(20)]))
+			r.Own.Add(SectionAttributes, fmt.Append(nil, "http.size", attribute), Value{KindInt, binary.AppendVarint(nil, random.Int64N(5000))})
+		}
+	}
+	var encoder JSONEncoder
+	var page []byte
+	for index := 0; b.Loop(); index++ {
+		if index%1000 == 0 {
+			b.SetBytes(int64(len(page) / 1000))
+			page = page[:0]
+		}
+		page = encoder.Append(page, 4, rows[index%len(rows)])
+	}
+}
