@@ -28,19 +28,22 @@ func generateRequests(mix workload.Mix, encoding workload.Encoding, count uint32
 	return requests
 }
 
-// BenchmarkDecode includes Request.AddRow, but not the compression of the batches.
+// BenchmarkDecode includes copying each body to a reused buffer, as receiving it does, and Request.AddRow. It
+// excludes the compression of the batches.
 func BenchmarkDecode(b *testing.B) {
 	for _, mix := range []workload.Mix{workload.MixLogs, workload.MixReference} {
 		for _, encoding := range []workload.Encoding{workload.EncodingProtobuf, workload.EncodingJSON} {
 			b.Run(fmt.Sprintf("%s/%s", mix, encoding), func(b *testing.B) {
 				requests := generateRequests(mix, encoding, 200)
 				var request row.Request
+				var body []byte
 				var rowCount, byteCount int
 				b.ReportAllocs()
 				for b.Loop() {
 					for _, encoded := range requests {
 						request.Reset(testOptions)
-						requireNoError(b, encoded.decode(encoded.body, &request))
+						body = append(body[:0], encoded.body...)
+						requireNoError(b, encoded.decode(body, &request))
 						rowCount, byteCount = rowCount+request.AcceptedCount, byteCount+len(encoded.body)
 					}
 				}

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 )
@@ -71,7 +73,8 @@ func (d *decoder) decodeResource(s *signal, schema *messageSchema, data []byte) 
 
 	d.restore(&d.shared, checkpoint{})
 	addString(&d.shared, "signal", s.name)
-	d.addAttributes(&d.shared, row.SectionResource, resource.takeRepeated(resourceAttributes))
+	attributes := resource.takeRepeated(resourceAttributes)
+	d.addAttributes(&d.shared, row.SectionResource, &attributes)
 	d.addFields(&d.shared, &resource)
 	d.addFields(&d.shared, &envelope)
 	d.selectGroup()
@@ -130,10 +133,11 @@ func (d *decoder) parseGroup(value row.Value) int64 {
 
 var errGroupType = fmt.Errorf("resource attribute %s must be an integer or a decimal string", groupAttribute)
 
-// addRow adds the remaining fields of m and the attributes to d.own, and submits that as the next row.
-func (d *decoder) addRow(rowTime uint64, m *message, attributes fieldIterator) {
+// addRow adds the remaining fields of m to d.own, and submits that as the next row.
+func (d *decoder) addRow(rowTime uint64, m *message, attributesNumber protowire.Number) {
+	attributes := m.takeRepeated(attributesNumber)
 	d.addFields(&d.own, m)
-	d.addAttributes(&d.own, row.SectionAttributes, attributes)
+	d.addAttributes(&d.own, row.SectionAttributes, &attributes)
 	switch {
 	case d.err != nil:
 	case d.rejection != nil:

@@ -49,6 +49,8 @@ type fieldSchema struct {
 	descriptor protoreflect.FieldDescriptor
 	number     protowire.Number
 	wireType   protowire.Type
+	// shortTag is the first byte of the tag, which is all of it up to field number 15.
+	shortTag   byte
 	valueType  valueType
 	isRepeated bool
 	// isZeroAbsent is true for a singular field without explicit presence.
@@ -168,6 +170,7 @@ func (c schemaCompiler) compileField(descriptor protoreflect.FieldDescriptor) *f
 			field.valueType = valueType
 		}
 	}
+	field.shortTag = protowire.AppendTag(nil, field.number, field.wireType)[0]
 	if oneof := descriptor.ContainingOneof(); oneof != nil {
 		for index := range oneof.Fields().Len() {
 			field.alternatives |= 1 << oneof.Fields().Get(index).Number()

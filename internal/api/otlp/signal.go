@@ -104,7 +104,7 @@ func (d *decoder) decodeLogRecord(schema *messageSchema, data []byte) {
 		addString(&d.own, "severity", severityNames[number-1])
 		addString(&d.own, "severity_source", "number")
 	}
-	d.addRow(rowTime, &record, record.takeRepeated(logAttributes))
+	d.addRow(rowTime, &record, logAttributes)
 }
 
 func (d *decoder) decodeSpan(schema *messageSchema, data []byte) {
@@ -124,7 +124,7 @@ func (d *decoder) decodeSpan(schema *messageSchema, data []byte) {
 	if end >= start { // The duration implies the end time. One before the start is also stored as it was sent.
 		span.takeScalar(spanEndTime)
 	}
-	d.addRow(start, &span, span.takeRepeated(spanAttributes))
+	d.addRow(start, &span, spanAttributes)
 }
 
 func (d *decoder) decodeMetric(schema *messageSchema, data []byte) {
@@ -149,6 +149,6 @@ func (d *decoder) decodeMetric(schema *messageSchema, data []byte) {
 		if rowTime == 0 {
 			d.reject(errNoPointTime)
 		}
-		d.addRow(rowTime, &point, point.takeRepeated(pointAttributes))
+		d.addRow(rowTime, &point, pointAttributes)
 	}
 }

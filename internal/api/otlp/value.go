@@ -18,6 +18,14 @@ const (
 	listValues    = 1
 )
 
+// Tags of KeyValue and AnyValue.
+const (
+	keyTag    = keyValueKey<<3 | byte(protowire.BytesType)
+	valueTag  = keyValueValue<<3 | byte(protowire.BytesType)
+	stringTag = 1<<3 | byte(protowire.BytesType)
+	intTag    = 3<<3 | byte(protowire.VarintType)
+)
+
 var (
 	errRowTooLarge = fmt.Errorf("row size exceeds the limit of %d bytes", row.MaxRowSize)
 	errTooDeep     = fmt.Errorf("value nesting exceeds the limit of %d levels", row.MaxDepth)
@@ -54,22 +62,55 @@ func getStoredName(field *fieldSchema, data []byte) []byte {
 const zeroID = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 
 // addAttributes adds a list of KeyValue to a section of record.
-func (d *decoder) addAttributes(record *row.Record, section row.Section, attributes fieldIterator) {
-	shape, values, schema := record.Shape, record.Values, attributes.field.message
-	for attributes.next() && d.checkSize(len(shape)+len(values)) {
+func (d *decoder) addAttributes(record *row.Record, section row.Section, attributes *fieldIterator) {
+	for schema := attributes.field.message; ; {
+		attributes.rest = addShortAttributes(record, section, attributes.field.shortTag, attributes.rest)
+		if !attributes.next() || !d.checkSize(record.Size()) {
+			return
+		}
 		key, value := d.splitKeyValue(schema, attributes.payload)
 		var kind row.Kind
-		values, kind = d.appendAnyValue(values, schema.byNumber[keyValueValue].message, value, 0)
-		shape = row.AppendBytes(append(shape, byte(section), byte(kind)), key)
+		record.Values, kind = d.appendAnyValue(record.Values, schema.byNumber[keyValueValue].message, value, 0)
+		record.Shape = row.AppendBytes(append(record.Shape, byte(section), byte(kind)), key)
+	}
+}
+
+// addShortAttributes is the fast path of addAttributes. It adds the leading fields of data that are a string or
+// integer attribute of under 128 bytes in canonical encoding, and returns the rest. Such a field is laid out as
+//
+//	tag, size, keyTag, keySize, key..., valueTag, valueSize, stringTag, stringSize, string...
+//	tag, size, keyTag, keySize, key..., valueTag, valueSize, intTag, varint...
+//
+// so the length-prefixed key and string are already in their stored form.
+func addShortAttributes(record *row.Record, section row.Section, tag byte, data []byte) []byte {
+	shape, values := record.Shape, record.Values
+	for len(data) >= 8 && data[0] == tag && data[1] < 0x80 && data[2] == keyTag && len(shape)+len(values) <= row.MaxRowSize {
+		keyEnd, end := 4+int(data[3]), 2+int(data[1])
+		if keyEnd+4 > end {
+			break
+		}
+		value, kind := data[keyEnd:end], row.KindString
+		if value[0] != valueTag || int(value[1]) != len(value)-2 {
+			break
+		}
+		if value[2] == stringTag && int(value[3]) == len(value)-4 {
+			values = append(values, value[3:]...)
+		} else if number, size := protowire.ConsumeVarint(value[3:]); value[2] == intTag && size == len(value)-3 {
+			values, kind = appendVarint(values, protowire.EncodeZigZag(int64(number))), row.KindInt
+		} else {
+			break
+		}
+		shape, data = append(append(shape, byte(section), byte(kind)), data[3:keyEnd]...), data[end:]
 	}
 	record.Shape, record.Values = shape, values
+	return data
 }
 
 // splitKeyValue returns the key and the encoded AnyValue of a KeyValue.
 func (d *decoder) splitKeyValue(schema *messageSchema, data []byte) (key, value []byte) {
 	// Encoders write exactly one key and then one value.
-	if len(data) > 2 && data[0] == keyValueKey<<3|byte(protowire.BytesType) && data[1] < 0x80 {
-		if end := 2 + int(data[1]); end < len(data) && data[end] == keyValueValue<<3|byte(protowire.BytesType) {
+	if len(data) > 2 && data[0] == keyTag && data[1] < 0x80 {
+		if end := 2 + int(data[1]); end < len(data) && data[end] == valueTag {
 			if value, rest, ok := row.CutBytes(data[end+1:]); ok && len(rest) == 0 {
 				return data[2:end], value
 			}

@@ -1,0 +1,166 @@
+package consensus
+
+// A voter that starts cannot tell whether its disk has been rolled back, so it runs no Raft node until it is admitted.
+// With a leader, it copies a log that holds a boot entry committed without it. With none, it fences a cold quorum and
+// copies the most up-to-date log in it. The model package checks both rules.
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+const (
+	// turnInterval is the retry interval while a cold quorum is up and another voter goes first.
+	turnInterval = 20 * time.Millisecond
+	// turnTimeout limits that wait, because the other voter may be unable to finish.
+	turnTimeout = time.Second
+	// admissionInterval is the retry interval after a failure.
+	admissionInterval = 100 * time.Millisecond
+	warningInterval   = 5 * time.Second
+)
+
+var bootMethod = rpc.Method[bootRequest, position]{Name: "consensus.boot", Class: rpc.ClassControl}
+
+var errColdStartDeferred = errors.New("waiting for an election or for another voter's cold start")
+
+type bootRequest struct {
+	Address string
+	Nonce   uint64
+}
+
+// startAdmission starts the retry loop unless it is running. contact is a node to probe besides the known voters.
+func (v *Voter) startAdmission(contact string) {
+	if !v.isAdmitted && !v.isAdmitting {
+		v.isAdmitting = true
+		v.goroutines.Go(func() { v.runAdmission(contact) })
+	}
+}
+
+func (v *Voter) runAdmission(contact string) {
+	lastFailure, lastWarning := time.Now(), time.Now()
+	for {
+		var isAdmitted bool
+		err := v.runOnLoop(v.ctx, func() error {
+			isAdmitted, v.isAdmitting = v.isAdmitted, !v.isAdmitted
+			return nil
+		})
+		if err != nil || isAdmitted {
+			return
+		}
+		err = v.attemptAdmission(contact, time.Since(lastFailure) > turnTimeout)
+		if err == nil {
+			continue
+		}
+		if time.Since(lastWarning) > warningInterval {
+			lastWarning = time.Now()
+			v.logger.Warn("catalog voter is not admitted yet", "error", err)
+		}
+		interval := turnInterval
+		if !errors.Is(err, errColdStartDeferred) {
+			interval, lastFailure = admissionInterval, time.Now()
+		}
+		_ = sleep(v.ctx, interval)
+	}
+}
+
+func (v *Voter) attemptAdmission(contact string, ignoresTurn bool) error {
+	addresses := slices.Concat([]string{v.address, contact}, v.config.Seeds, getAddresses(v.storage.getLog().getMemberships()))
+	probes := v.probeVoters(v.ctx, addresses, probeRequest{}, func(p probeResults) bool {
+		return p.getLeader() != "" || p[v.address] != nil && p.checkColdQuorum() == nil
+	})
+	if leader := probes.getLeader(); leader != "" {
+		return v.joinLeader(v.ctx, leader)
+	}
+	memberships := probes.getMemberships()
+	if err := probes.checkColdQuorum(); err != nil {
+		return err
+	}
+	// A cold start ends the current term, so voters take turns in address order and stop once they can elect a leader.
+	isAdmitted := func(address string) bool { return probes[address] != nil && probes[address].IsAdmitted }
+	canElect := !slices.ContainsFunc(memberships, func(m membership) bool { return !m.hasQuorum(getMajority, isAdmitted) })
+	isPreceded := slices.ContainsFunc(getAddresses(memberships), func(address string) bool {
+		return address < v.address && probes[address] != nil && !isAdmitted(address)
+	})
+	if canElect || isPreceded && !ignoresTurn {
+		return errColdStartDeferred
+	}
+	return v.startCold(getAddresses(memberships))
+}
+
+// joinLeader admits this node through leader.
+func (v *Voter) joinLeader(ctx context.Context, leader string) error {
+	bootContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	boot, err := bootMethod.Call(bootContext, v.config.Endpoint, leader, &bootRequest{v.address, rand.Uint64()})
+	if err != nil {
+		return err
+	}
+	fetched, err := v.fetchLog(ctx, leader, *boot)
+	if err != nil {
+		return err
+	}
+	return v.runOnLoop(ctx, func() error { return v.admit(fetched) })
+}
+
+// handleBoot commits a boot entry. The caller has no Raft node, so the quorum excludes it.
+func (v *Voter) handleBoot(ctx context.Context, request *bootRequest) (*position, error) {
+	outcome := v.commitEntry(ctx, append(le.AppendUint64([]byte{kindBoot}, request.Nonce), request.Address...))
+	return &outcome.position, outcome.err
+}
+
+// startCold admits this node without a leader.
+func (v *Voter) startCold(voters []string) error {
+	fetched, err := v.fenceVoters(v.ctx, voters, 1, probeResults.checkColdQuorum)
+	if err != nil {
+		return err
+	}
+	return v.runOnLoop(v.ctx, func() error {
+		if err := v.admit(fetched); err != nil {
+			return err
+		}
+		v.metrics.coldStarts.Inc()
+		return v.node.Campaign()
+	})
+}
+
+// fenceVoters invalidates whatever this node promised before it started, and returns the most up-to-date log among
+// the voters that answered, with a term above all of theirs. checkQuorum must accept the answers of both rounds.
+func (v *Voter) fenceVoters(ctx context.Context, voters []string, termStep uint64, checkQuorum func(probeResults) error) (fetchedLog, error) {
+	isComplete := func(p probeResults) bool { return checkQuorum(p) == nil }
+	// After the first round no earlier campaign gains a vote, so none can win a term above those reported.
+	terms := v.probeVoters(ctx, voters, probeRequest{ReplacesNonce: true}, isComplete)
+	if err := checkQuorum(terms); err != nil {
+		return fetchedLog{}, err
+	}
+	// After the second, no earlier leader gains an acknowledgement, so the reported logs hold all that it can commit.
+	term := terms.getMaxTerm() + termStep
+	logs := v.probeVoters(ctx, voters, probeRequest{MinimumTerm: term}, isComplete)
+	if err := checkQuorum(logs); err != nil {
+		return fetchedLog{}, err
+	}
+	if !slices.Equal(getAddresses(terms.getMemberships()), getAddresses(logs.getMemberships())) {
+		return fetchedLog{}, failure.Errorf(failure.Unavailable, "catalog voters changed during a cold start")
+	}
+	source := logs.getMostUpToDate()
+	fetched, err := v.fetchLog(ctx, source, logs[source].Last)
+	fetched.term = max(fetched.term, term)
+	return fetched, err
+}
+
+// admit installs fetched and starts Raft.
+func (v *Voter) admit(fetched fetchedLog) error {
+	return v.restartNode(func() error {
+		err := v.installLog(fetched)
+		if err == nil && !v.isAdmitted {
+			v.isAdmitted = true
+			v.logger.Info("catalog voter is admitted", "last_index", v.storage.getLog().getLast().Index)
+		}
+		return err
+	})
+}

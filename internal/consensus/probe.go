@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+var probeMethod = rpc.Method[probeRequest, probeResponse]{Name: "consensus.probe", Class: rpc.ClassControl}
+
+// probeRequest asks for a node's state, after the changes that its fields request.
+type probeRequest struct {
+	ReplacesNonce bool
+	MinimumTerm   uint64
+}
+
+type probeResponse struct {
+	IsAdmitted   bool
+	Leader       string
+	Term, Commit uint64
+	Last         position
+	// Memberships holds the committed membership, followed by the uncommitted ones.
+	Memberships []membership
+}
+
+func (v *Voter) handleProbe(ctx context.Context, request *probeRequest) (*probeResponse, error) {
+	response, requested := &probeResponse{}, *request
+	return response, v.runOnLoop(ctx, func() error {
+		if v.startError != nil {
+			return v.startError
+		}
+		if requested.ReplacesNonce {
+			v.nonce = rand.Uint64()
+		}
+		if v.storage.getLog().term < requested.MinimumTerm {
+			err := v.restartNode(func() error {
+				return v.installLog(fetchedLog{record: record{hardState: hardState{term: requested.MinimumTerm}}})
+			})
+			if err != nil {
+				return err
+			}
+		}
+		v.publishStatus()
+		log, status := v.storage.getLog(), v.GetStatus()
+		*response = probeResponse{v.isAdmitted, status.Leader, status.Term, log.commit, log.getLast(), log.getMemberships()}
+		return nil
+	})
+}
+
+// probeResults holds the answers to one round of probes, by address.
+type probeResults map[string]*probeResponse
+
+// probeVoters sends request to addresses, and to the voters of the most up-to-date log among the answers. It returns
+// once isComplete holds or every call has ended.
+func (v *Voter) probeVoters(ctx context.Context, addresses []string, request probeRequest, isComplete func(probeResults) bool) probeResults {
+	type answer struct {
+		address  string
+		response *probeResponse
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results, isCalled, answers := probeResults{}, map[string]bool{}, make(chan answer)
+	for answerCount := 0; ; answerCount++ {
+		for _, address := range slices.Concat(addresses, getAddresses(results.getMemberships())) {
+			if isCalled[address] {
+				continue
+			}
+			isCalled[address] = true
+			calls.Go(func() {
+				response, err := probeMethod.Call(ctx, v.config.Endpoint, address, &request)
+				if err != nil || len(response.Memberships) == 0 {
+					response = nil
+				}
+				_ = send(ctx, v, answers, answer{address, response})
+			})
+		}
+		if answerCount == len(isCalled) {
+			return results
+		}
+		next, err := receive(ctx, v, answers)
+		if err != nil {
+			return results
+		}
+		if next.response != nil {
+			if results[next.address] = next.response; isComplete(results) {
+				return results
+			}
+		}
+	}
+}
+
+func (p probeResults) getAddresses() []string { return slices.Sorted(maps.Keys(p)) }
+
+// getLeader returns a node that answered as the leader, or "".
+func (p probeResults) getLeader() string {
+	for _, address := range p.getAddresses() {
+		if p[address].Leader == address {
+			return address
+		}
+	}
+	return ""
+}
+
+func (p probeResults) getMaxTerm() (term uint64) {
+	for _, response := range p {
+		term = max(term, response.Term)
+	}
+	return term
+}
+
+// getMostUpToDate requires at least one answer.
+func (p probeResults) getMostUpToDate() string {
+	return slices.MaxFunc(p.getAddresses(), func(a, b string) int {
+		return cmp.Or(p[a].Last.compare(p[b].Last), cmp.Compare(p[a].Commit, p[b].Commit))
+	})
+}
+
+// getMemberships returns those of the most up-to-date log.
+func (p probeResults) getMemberships() []membership {
+	if len(p) == 0 {
+		return nil
+	}
+	return p[p.getMostUpToDate()].Memberships
+}
+
+// checkColdQuorum verifies that a cold quorum of every membership of the most up-to-date log has answered.
+func (p probeResults) checkColdQuorum() error {
+	memberships := p.getMemberships()
+	if len(memberships) == 0 {
+		return failure.Errorf(failure.Unavailable, "no catalog voter answered")
+	}
+	for _, m := range memberships {
+		if !m.hasQuorum(getColdQuorum, func(address string) bool { return p[address] != nil }) {
+			return failure.Errorf(failure.Unavailable, "there is no catalog leader, and a cold start needs %d of the voters %v, but only %v answered",
+				getColdQuorum(len(m.Voters)), m.getAddresses(), p.getAddresses())
+		}
+	}
+	if p[p.getMostUpToDate()].Last.Index > 0 {
+		return nil
+	}
+	for _, address := range p.getAddresses() {
+		if seeds := p[address].Memberships[0].Voters; !slices.Equal(seeds, memberships[0].Voters) {
+			return failure.Errorf(failure.InvalidRequest, "%s has the seeds %v, but another node has %v", address, seeds, memberships[0].Voters)
+		}
+	}
+	return nil
+}
+
+// getAddresses returns the sorted union of the voters of memberships.
+func getAddresses(memberships []membership) (addresses []string) {
+	for _, m := range memberships {
+		addresses = append(addresses, m.getAddresses()...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

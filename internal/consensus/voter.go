@@ -1,0 +1,203 @@
+// Package consensus replicates the catalog's log with Raft. Unlike plain Raft, it stays correct when a voter
+// restarts on an old or empty disk, one voter at a time. docs/formats/catalog-log.md describes the log file and
+// journal/voter-restart.md the restart rules.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+// StateMachine is the replicated state. Its methods run on the goroutine that drives Raft, so they must not wait for
+// any method of Voter except GetStatus.
+type StateMachine interface {
+	// Apply executes a committed command. It must not modify command.
+	Apply(command []byte) (result any)
+	// Snapshot captures the state cheaply. The returned encoder may run on another goroutine.
+	Snapshot() func() []byte
+	// Restore replaces the state with the output of a Snapshot encoder.
+	Restore(snapshot []byte) error
+}
+
+// Config configures a Voter.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	// FS holds the log, in the directory "catalog".
+	FS vfs.FS
+	// Seeds are the peer addresses of the initial voters, the same on every node. Empty means this node alone.
+	Seeds        []string
+	StateMachine StateMachine
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+	// CompactionBytes is the least log growth between two snapshots; 0 means 4 MiB.
+	CompactionBytes int
+}
+
+// Status is a node's view of the voters.
+type Status struct {
+	// IsVoter means that this node is among Voters and has been admitted since it started.
+	IsVoter bool
+	// IsLeader means that this node leads Term and has applied an entry of that term.
+	IsLeader bool
+	Term     uint64
+	// Leader is the address of a leader in recent contact, or empty.
+	Leader string
+	// Voters must not be modified. On a node that is not a voter it may be out of date.
+	Voters []string
+}
+
+// Voter is one node's part in the replicated log. On a node that is not a voter it runs no timer and creates no file.
+type Voter struct {
+	config  Config
+	address string
+	logger  *slog.Logger
+	metrics metrics
+	storage *storage
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	tasks        chan func()
+	proposals    chan *proposal
+	writeResults chan error
+	readSignal   chan struct{}
+	nextRead     atomic.Pointer[readBatch]
+	status       atomic.Pointer[Status]
+
+	loopState
+}
+
+// loopState belongs to the goroutine in runLoop.
+type loopState struct {
+	// node is nil before admission and while the disk fails, so the voter can neither vote nor acknowledge.
+	node        *raft.RawNode
+	isAdmitted  bool
+	isAdmitting bool
+	// startError is why an admitted voter has no node. Ticks retry.
+	startError error
+	// nonce identifies this boot. Each cold start replaces it, which invalidates the vote requests in flight.
+	nonce uint64
+	peers map[uint64]*peer
+
+	membership   membership
+	applied      position
+	isCompacting bool
+	// isSnapshotUnreadable requests a compaction that rewrites the file from memory.
+	isSnapshotUnreadable bool
+
+	// queuedWrites wait for activeWrites, which another goroutine is syncing.
+	queuedWrites, activeWrites []*pb.Message
+
+	// leaderTerm is the term in which this node accepts proposals and reads, or 0.
+	leaderTerm       uint64
+	pendingProposals []*proposal
+	pendingReads     []*readBatch
+	readSequence     uint64
+
+	tickCount, leaderContactTick, writeStartTick, compactionRetryTick int
+}
+
+// Start loads the log and registers the handlers. The state machine is first used once the voter is admitted.
+func Start(config Config) (*Voter, error) {
+	address := config.Endpoint.Address()
+	seeds := slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
+	if len(seeds) == 0 {
+		seeds = []string{address}
+	}
+	config.Seeds = seeds
+	config.CompactionBytes = cmp.Or(config.CompactionBytes, 4<<20)
+	v := &Voter{
+		config:       config,
+		address:      address,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		tasks:        make(chan func(), 256),
+		proposals:    make(chan *proposal, 256),
+		writeResults: make(chan error, 1),
+		readSignal:   make(chan struct{}, 1),
+		loopState:    loopState{nonce: rand.Uint64(), peers: map[uint64]*peer{}},
+	}
+	var err error
+	if v.storage, err = openStorage(config.FS, seeds, v.logger); err != nil {
+		return nil, err
+	}
+	v.membership = v.storage.getLog().getMemberships()[0]
+	v.publishStatus()
+	v.metrics = newMetrics(config.Registerer, v)
+	v.ctx, v.cancel = context.WithCancel(context.Background())
+	if v.membership.contains(address) {
+		v.startAdmission(address)
+	}
+	v.goroutines.Go(v.runLoop)
+
+	deliverMethod.Handle(config.Endpoint, v.handleDeliver)
+	probeMethod.Handle(config.Endpoint, v.handleProbe)
+	bootMethod.Handle(config.Endpoint, v.handleBoot)
+	fetchMethod.Handle(config.Endpoint, v.handleFetch)
+	catchUpMethod.Handle(config.Endpoint, v.handleCatchUp)
+	return v, nil
+}
+
+// GetStatus returns the current status without taking a lock.
+func (v *Voter) GetStatus() Status { return *v.status.Load() }
+
+// Close stops the voter. Calls in progress fail.
+func (v *Voter) Close() error {
+	v.cancel()
+	v.goroutines.Wait()
+	return v.storage.close()
+}
+
+var errClosed = failure.Errorf(failure.Unavailable, "catalog voter is closed")
+
+func (v *Voter) newNotLeaderError() error {
+	return failure.Errorf(failure.NotLeader, "%s is not the catalog leader", v.address)
+}
+
+// runOnLoop runs task on the loop goroutine. If it returns an error, task may still run later.
+func (v *Voter) runOnLoop(ctx context.Context, task func() error) error {
+	result := make(chan error, 1)
+	if err := send(ctx, v, v.tasks, func() { result <- task() }); err != nil {
+		return err
+	}
+	taskError, err := receive(ctx, v, result)
+	return cmp.Or(err, taskError)
+}
+
+// post queues task for the loop goroutine, unless the voter is closed.
+func (v *Voter) post(task func()) { _ = send(v.ctx, v, v.tasks, task) }
+
+func send[T any](ctx context.Context, v *Voter, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-v.ctx.Done():
+		return errClosed
+	}
+}
+
+func receive[T any](ctx context.Context, v *Voter, channel <-chan T) (value T, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-v.ctx.Done():
+		return value, errClosed
+	}
+}
