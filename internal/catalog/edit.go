@@ -28,12 +28,14 @@ type Edit struct {
 	RaiseFloor     *RaiseFloor     `cbor:",omitempty"`
 	Reclaim        *Reclaim        `cbor:",omitempty"`
 	DeclareLost    *DeclareLost    `cbor:",omitempty"`
+	Recover        *Recover        `cbor:",omitempty"`
+	AcceptGaps     *AcceptGaps     `cbor:",omitempty"`
 }
 
 // Apply returns the generation that follows previous, or a Conflict error if the edit's precondition does not hold.
 // It is a pure function: it changes neither argument, and reads no clock.
 func Apply(previous *Generation, edit Edit) (*Generation, error) {
-	if (previous.Number == 0) != (edit.Initialize != nil) {
+	if edit.Recover == nil && (previous.Number == 0) != (edit.Initialize != nil) {
 		return nil, newConflict("Initialize must be the first edit and no other; the generation is %d", previous.Number)
 	}
 	next := *previous
@@ -79,6 +81,10 @@ func (e Edit) applyTo(g *Generation) error {
 		return e.Reclaim.applyTo(g)
 	case e.DeclareLost != nil:
 		return e.DeclareLost.applyTo(g)
+	case e.Recover != nil:
+		return e.Recover.applyTo(g)
+	case e.AcceptGaps != nil:
+		return e.AcceptGaps.applyTo(g)
 	}
 	return newConflict("edit has no known field")
 }

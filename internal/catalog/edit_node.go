@@ -36,7 +36,7 @@ func (e *Join) applyTo(g *Generation) error {
 		return newConflict("node %d is up at %s, and cannot also join at %s", id, node.PeerAddress, e.PeerAddress)
 	}
 	if node.BootID != e.BootID || !exists {
-		node.Incarnation++
+		node.Incarnation = max(node.Incarnation+1, g.MinIncarnation)
 		node.BootID, node.State = e.BootID, NodeUp
 		node.PeerAddress, node.HTTPAddress, node.FailureDomain = e.PeerAddress, e.HTTPAddress, e.FailureDomain
 	}

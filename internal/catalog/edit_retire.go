@@ -43,42 +43,6 @@ func (e *Reclaim) applyTo(g *Generation) error {
 	return nil
 }
 
-// DeclareLost replaces a part, or a sealed shard, of which no good copy is left, with a recorded gap.
-type DeclareLost struct {
-	Group row.GroupID
-	// Shard is 0 if the edit names Part.
-	Shard row.ShardID
-	Part  PartID
-	Cause string
-}
-
-func (e *DeclareLost) applyTo(g *Generation) error {
-	if e.Shard != 0 {
-		group, journal, shard, err := g.copyShard(e.Group, e.Shard)
-		if err != nil {
-			return err
-		}
-		if shard.Seal == nil || shard.Seal.Length == 0 {
-			return newConflict("shard %d is unsealed or empty", e.Shard)
-		}
-		group.Gaps = appendCopy(group.Gaps, Gap{shard.Seal.Summary.MinTime, shard.Seal.Summary.MaxTime, FormatShard(e.Shard), e.Cause})
-		shard.Seal = &Prefix{}
-		g.Builds = deleteCopy(g.Builds, func(build *Build) bool { return build.Group == e.Group && build.FirstWindow == journal.Window })
-		return nil
-	}
-	group, err := g.copyGroup(e.Group)
-	if err != nil {
-		return err
-	}
-	lost, segment := group.FindPart(e.Part)
-	if lost == nil {
-		return newConflict("part %s serves no window of group %d", e.Part, e.Group)
-	}
-	group.Gaps = appendCopy(group.Gaps, Gap{lost.Info.Summary.MinTime, lost.Info.Summary.MaxTime, FormatPart(e.Part), e.Cause})
-	g.retireParts(e.Group, group, slices.Index(group.Segments, segment), func(part *Part) bool { return part == lost })
-	return nil
-}
-
 // retireParts removes parts from a Segment of group, which must be a copy, and aborts the builds that read them.
 func (g *Generation) retireParts(id row.GroupID, group *Group, segmentIndex int, isRetired func(*Part) bool) {
 	segment := copyItem(&group.Segments, segmentIndex)

@@ -27,6 +27,8 @@ type Generation struct {
 	Retired   []*Retirement
 	LastShard row.ShardID
 	LastBuild BuildID
+	// MinIncarnation is above every incarnation that an edit lost with a quorum can have granted.
+	MinIncarnation Incarnation
 }
 
 // Settings are the parameters that every node of a cluster shares.

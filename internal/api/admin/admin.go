@@ -1,0 +1,127 @@
+// Package admin serves the operator's commands under /api/v1/admin.
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const commandTimeout = 30 * time.Second
+
+type commands struct{ member *control.Member }
+
+// Register adds the commands that need only the catalog. They also work on a node that has not joined.
+func Register(mux *http.ServeMux, member *control.Member) {
+	c := commands{member}
+	for name, run := range map[client.AdminCommand]func(context.Context, *client.AdminRequest) error{
+		client.AdminDrain: c.drainNode, client.AdminRemove: c.removeNode, client.AdminReplaceVoter: c.replaceVoter,
+		client.AdminRecoverQuorum: c.recoverQuorum, client.AdminAcceptGap: c.acceptGap,
+	} {
+		mux.Handle("POST /api/v1/admin/"+string(name), native.Handler(func(w http.ResponseWriter, r *http.Request) error {
+			var request client.AdminRequest
+			if err := native.ReadJSON(r, &request); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(r.Context(), commandTimeout)
+			defer cancel()
+			if err := run(ctx, &request); failure.GetCode(err) == failure.Conflict {
+				return failure.Errorf(failure.InvalidRequest, "%w", err)
+			} else if err != nil {
+				return err
+			}
+			generation := member.Current()
+			return native.WriteJSON(w, client.AdminResult{Generation: generation.Number, RemainingSources: countSources(generation, row.NodeID(request.Node))})
+		}))
+	}
+}
+
+func (c commands) propose(ctx context.Context, edit catalog.Edit) error {
+	_, err := c.member.Propose(ctx, edit)
+	return err
+}
+
+func (c commands) getNode(ctx context.Context, id uint32) (*catalog.Node, error) {
+	generation, err := c.member.ReadLatest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if node := generation.GetNode(row.NodeID(id)); node != nil {
+		return node, nil
+	}
+	return nil, failure.Errorf(failure.InvalidRequest, "node %d does not exist", id)
+}
+
+func (c commands) drainNode(ctx context.Context, request *client.AdminRequest) error {
+	node, err := c.getNode(ctx, request.Node)
+	if err != nil || node.Draining != request.Cancel {
+		return err
+	}
+	generation := c.member.Current()
+	otherCount := len(slices.DeleteFunc(slices.Clone(generation.Nodes), func(other *catalog.Node) bool {
+		return other.ID == node.ID || other.Draining || other.State != catalog.NodeUp
+	}))
+	if !request.Cancel && otherCount < generation.Settings.ReplicaCount {
+		return failure.Errorf(failure.InvalidRequest, "only %d other nodes are up, and each row needs %d", otherCount, generation.Settings.ReplicaCount)
+	}
+	return c.propose(ctx, catalog.Edit{SetDraining: &catalog.SetDraining{Node: node.ID, Draining: !request.Cancel}})
+}
+
+func (c commands) removeNode(ctx context.Context, request *client.AdminRequest) error {
+	node, err := c.getNode(ctx, request.Node)
+	if err != nil {
+		return err
+	}
+	if node.State == catalog.NodeUp && (!node.Draining || countSources(c.member.Current(), node.ID) > 0) {
+		return failure.Errorf(failure.InvalidRequest, "node %d is up; drain it first, so that no row drops below its full number of copies", node.ID)
+	}
+	replica := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
+	return c.propose(ctx, catalog.Edit{SetNodeState: &catalog.SetNodeState{Replica: replica, State: catalog.NodeRemoved}})
+}
+
+func (c commands) replaceVoter(ctx context.Context, request *client.AdminRequest) error {
+	added, err := c.getNode(ctx, request.NewNode)
+	if err != nil {
+		return err
+	}
+	if added.State != catalog.NodeUp {
+		return failure.Errorf(failure.InvalidRequest, "node %d is %s, expected up", added.ID, added.State)
+	}
+	replaced := &catalog.Node{}
+	if request.Node != 0 {
+		if replaced, err = c.getNode(ctx, request.Node); err != nil {
+			return err
+		}
+	}
+	return c.member.ReplaceVoter(ctx, replaced.PeerAddress, added.PeerAddress)
+}
+
+func (c commands) recoverQuorum(ctx context.Context, request *client.AdminRequest) error {
+	return c.member.RecoverQuorum(ctx, request.Survivors)
+}
+
+func (c commands) acceptGap(ctx context.Context, request *client.AdminRequest) error {
+	return c.propose(ctx, catalog.Edit{AcceptGaps: &catalog.AcceptGaps{Source: request.Source}})
+}
+
+func countSources(generation *catalog.Generation, node row.NodeID) (count int) {
+	for shard := range generation.Shards() {
+		if _, isReplica := shard.GetReplica(node); isReplica {
+			count++
+		}
+	}
+	for _, copyset := range generation.Copysets {
+		if slices.Contains(copyset.GetHolders(), node) {
+			count++
+		}
+	}
+	return count
+}

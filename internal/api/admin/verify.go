@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// Verifier holds the dependencies of the verify command.
+type Verifier struct {
+	Member   *control.Member
+	Store    *store.Store
+	Journals *journal.Client
+}
+
+// Register adds the verify command.
+func (v Verifier) Register(mux *http.ServeMux) {
+	mux.Handle("POST /api/v1/admin/verify", native.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		var request client.AdminRequest
+		if err := native.ReadJSON(r, &request); err != nil {
+			return err
+		}
+		verification, err := v.verifyCopies(r.Context(), request.DeclareLost)
+		if err != nil {
+			return err
+		}
+		return native.WriteJSON(w, verification)
+	}))
+}
+
+func (v Verifier) verifyCopies(ctx context.Context, declareLost bool) (*client.Verification, error) {
+	catalogCtx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	generation, err := v.Member.ReadLatest(catalogCtx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(slices.Clone(generation.Nodes), func(node *catalog.Node) bool { return node.State == catalog.NodeRemoved })
+	results, errs := make([]*store.ScrubResult, len(nodes)), make([]error, len(nodes))
+	var scrubs sync.WaitGroup
+	for index, node := range nodes {
+		scrubs.Go(func() { results[index], errs[index] = v.Store.VerifyNode(ctx, node) })
+	}
+	scrubs.Wait()
+	verification, isLost := &client.Verification{Unreachable: []uint32{}, Damaged: []client.DamagedCopy{}}, map[string]bool{}
+	for index, result := range results {
+		if errs[index] != nil {
+			verification.Unreachable = append(verification.Unreachable, uint32(nodes[index].ID))
+			continue
+		}
+		verification.CheckedCopies += result.CheckedCopies
+		verification.CheckedBytes += result.CheckedBytes
+		for _, damaged := range result.Damaged {
+			name := catalog.FormatPart(damaged.Part)
+			if damaged.Shard != 0 {
+				name = catalog.FormatShard(damaged.Shard)
+			}
+			if _, isKnown := isLost[name]; !isKnown {
+				if isLost[name] = v.isLost(ctx, damaged); isLost[name] && declareLost {
+					lost := &catalog.DeclareLost{Group: damaged.Group, Shard: damaged.Shard, Part: damaged.Part, Cause: "no good copy is left: " + damaged.Cause}
+					if _, err := v.Member.Propose(ctx, catalog.Edit{DeclareLost: lost}); err != nil {
+						return nil, err
+					}
+				}
+			}
+			verification.Damaged = append(verification.Damaged, client.DamagedCopy{
+				Node: uint32(nodes[index].ID), Group: int(damaged.Group), Source: name, Cause: damaged.Cause, IsLost: isLost[name],
+			})
+		}
+	}
+	slices.SortStableFunc(verification.Damaged, func(a, b client.DamagedCopy) int { return cmp.Compare(a.Source, b.Source) })
+	return verification, nil
+}
+
+// isLost tries to read a source from all its holders. One that does not answer can still have a good copy.
+func (v Verifier) isLost(ctx context.Context, damaged store.DamagedCopy) bool {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	generation := v.Member.Current()
+	var err error
+	if shard := generation.GetShard(damaged.Group, damaged.Shard); shard != nil {
+		err = v.Journals.ReadShard(ctx, shard, 0, shard.Seal.Length, func(uint32, []byte) error { return nil })
+	} else if part, _ := generation.Groups[damaged.Group].FindPart(damaged.Part); part != nil {
+		var content []byte
+		if content, err = v.Store.ReadPart(ctx, generation, part); content != nil {
+			return false
+		}
+	}
+	return failure.GetCode(err) == failure.Missing
+}

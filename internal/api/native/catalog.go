@@ -1,0 +1,200 @@
+package native
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	defaultSourceLimit = 2000
+	// reportTimeout bounds the wait for the leader. Without one, the answer has only this node's own knowledge.
+	reportTimeout       = time.Second
+	catalogCursorFormat = "%d.%d.%d.%d"
+)
+
+type catalogResponse struct {
+	Generation     uint64          `json:"generation"`
+	RetentionFloor timestamp       `json:"retention_floor"`
+	Sources        []catalogSource `json:"sources"`
+	Pins           []pin           `json:"pins"`
+	Nodes          []catalogNode   `json:"nodes"`
+	Gaps           []gap           `json:"gaps"`
+	NextCursor     *string         `json:"next_cursor"`
+}
+
+type catalogSource struct {
+	Group       row.GroupID          `json:"group"`
+	Kind        string               `json:"kind"`
+	Serving     bool                 `json:"serving"`
+	ID          uint64               `json:"id"`
+	FirstWindow catalog.WindowNumber `json:"first_window"`
+	LastWindow  catalog.WindowNumber `json:"last_window"`
+	RowCount    uint64               `json:"row_count"`
+	Bytes       uint64               `json:"bytes"`
+	*timeRange
+	Nodes []row.NodeID `json:"nodes"`
+	// Files names the source's shards or parts.
+	Files []string `json:"files"`
+	order sourceOrder
+}
+
+// sourceOrder sorts sources newest first. retiredAt is 0 for a serving source.
+type sourceOrder struct {
+	openTime  int64
+	group     row.GroupID
+	window    catalog.WindowNumber
+	retiredAt uint64
+}
+
+func (o sourceOrder) compare(other sourceOrder) int {
+	return cmp.Or(cmp.Compare(other.openTime, o.openTime), cmp.Compare(o.group, other.group),
+		cmp.Compare(other.window, o.window), cmp.Compare(o.retiredAt, other.retiredAt))
+}
+
+// pin is the oldest of the Count generations that a node pins.
+type pin struct {
+	Node       row.NodeID `json:"node"`
+	Generation uint64     `json:"generation"`
+	Count      int        `json:"count"`
+}
+
+type catalogNode struct {
+	ID            row.NodeID          `json:"id"`
+	State         catalog.NodeState   `json:"state"`
+	HTTP          string              `json:"http"`
+	Peer          string              `json:"peer"`
+	FailureDomain string              `json:"failure_domain"`
+	Incarnation   catalog.Incarnation `json:"incarnation"`
+	Draining      bool                `json:"draining"`
+	Voter         bool                `json:"voter"`
+	Leader        bool                `json:"leader"`
+	DiskFailing   bool                `json:"disk_failing"`
+	MissingCopies int                 `json:"missing_copies"`
+}
+
+func (s *Server) handleCatalog(w http.ResponseWriter, r *http.Request) error {
+	limit, err := strconv.Atoi(cmp.Or(r.FormValue("limit"), strconv.Itoa(defaultSourceLimit)))
+	if err != nil || limit < 1 {
+		return failure.Errorf(failure.InvalidRequest, "limit is %q, expected a positive integer", r.FormValue("limit"))
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), reportTimeout)
+	defer cancel()
+	report, err := s.Member.GetReport(ctx)
+	if err != nil {
+		report = &control.Report{}
+	}
+	generation := s.Member.Current()
+	sources := listSources(generation)
+	if text := r.FormValue("cursor"); text != "" {
+		var start sourceOrder
+		if _, err := fmt.Sscanf(text, catalogCursorFormat, &start.openTime, &start.group, &start.window, &start.retiredAt); err != nil {
+			return failure.Errorf(failure.InvalidRequest, "cursor %q is not a catalog cursor", text)
+		}
+		sources = slices.DeleteFunc(sources, func(source catalogSource) bool { return source.order.compare(start) < 0 })
+	}
+	response := catalogResponse{Generation: generation.Number, RetentionFloor: timestamp(generation.Floor), Sources: sources, Gaps: listGaps(generation)}
+	if len(sources) > limit {
+		next := sources[limit].order
+		response.Sources, response.NextCursor = sources[:limit], new(fmt.Sprintf(catalogCursorFormat, next.openTime, next.group, next.window, next.retiredAt))
+	}
+	response.Nodes, response.Pins = listNodes(generation, report)
+	return WriteJSON(w, response)
+}
+
+// listSources returns the serving and the retired sources. Segments without rows have no file and are left out.
+func listSources(generation *catalog.Generation) []catalogSource {
+	sources := []catalogSource{}
+	for index, group := range generation.Groups {
+		for _, journal := range group.Journals {
+			sources = append(sources, describeJournal(row.GroupID(index), journal, 0))
+		}
+		for _, segment := range group.Segments {
+			if len(segment.Parts) > 0 {
+				sources = append(sources, describeSegment(generation, row.GroupID(index), segment, 0))
+			}
+		}
+	}
+	for _, retired := range generation.Retired {
+		if retired.Journal != nil {
+			sources = append(sources, describeJournal(retired.Group, retired.Journal, retired.Generation))
+		} else {
+			sources = append(sources, describeSegment(generation, retired.Group, &catalog.Segment{Parts: retired.Parts}, retired.Generation))
+		}
+	}
+	slices.SortFunc(sources, func(a, b catalogSource) int { return a.order.compare(b.order) })
+	return sources
+}
+
+func describeJournal(group row.GroupID, journal *catalog.Journal, retiredAt uint64) catalogSource {
+	seals := journal.SumSeals()
+	source := catalogSource{
+		Kind: "active", ID: uint64(journal.Shards[0].ID), FirstWindow: journal.Window, LastWindow: journal.Window, Bytes: seals.DecodedSize,
+	}
+	if journal.IsSealed() {
+		source.Kind = "sealed"
+	}
+	for _, shard := range journal.Shards {
+		source.Nodes, source.Files = append(source.Nodes, shard.GetNodes()...), append(source.Files, catalog.FormatShard(shard.ID))
+	}
+	return completeSource(source, seals.Summary, sourceOrder{journal.OpenTime, group, journal.Window, retiredAt})
+}
+
+func describeSegment(generation *catalog.Generation, group row.GroupID, segment *catalog.Segment, retiredAt uint64) catalogSource {
+	source := catalogSource{Kind: "segment", FirstWindow: segment.FirstWindow, LastWindow: segment.LastWindow}
+	var summary row.Summary
+	for _, part := range segment.Parts {
+		summary.Add(part.Info.Summary)
+		source.ID, source.Bytes = max(source.ID, uint64(part.ID.Build)), source.Bytes+uint64(part.Info.FileSize)
+		source.Nodes, source.Files = append(source.Nodes, generation.Copysets[part.Copyset].Nodes...), append(source.Files, catalog.FormatPart(part.ID))
+	}
+	return completeSource(source, summary, sourceOrder{segment.OpenTime, group, segment.FirstWindow, retiredAt})
+}
+
+func completeSource(source catalogSource, summary row.Summary, order sourceOrder) catalogSource {
+	source.Group, source.Serving, source.RowCount, source.order = order.group, order.retiredAt == 0, summary.RowCount, order
+	source.Nodes = slices.Compact(slices.Sorted(slices.Values(source.Nodes)))
+	if summary.RowCount > 0 {
+		source.timeRange = new(newTimeRange(summary.MinTime, summary.MaxTime))
+	}
+	return source
+}
+
+func listGaps(generation *catalog.Generation) []gap {
+	var gaps []query.Gap
+	for index, group := range generation.Groups {
+		for _, recorded := range group.Gaps {
+			recorded.MinTime = max(recorded.MinTime, generation.Floor)
+			gaps = append(gaps, query.Gap{Group: row.GroupID(index), Gap: recorded})
+		}
+	}
+	return convertGaps(gaps)
+}
+
+func listNodes(generation *catalog.Generation, report *control.Report) ([]catalogNode, []pin) {
+	pins, health := []pin{}, map[row.NodeID]control.Health{}
+	for _, reported := range report.Nodes {
+		if health[reported.Node] = reported.Health; reported.PinCount > 0 {
+			pins = append(pins, pin{reported.Node, reported.OldestGeneration, reported.PinCount})
+		}
+	}
+	nodes := make([]catalogNode, len(generation.Nodes))
+	for index, node := range generation.Nodes {
+		nodes[index] = catalogNode{
+			node.ID, node.State, node.HTTPAddress, node.PeerAddress, node.FailureDomain, node.Incarnation, node.Draining,
+			slices.Contains(report.Voters, node.PeerAddress), report.Leader == node.PeerAddress,
+			health[node.ID].IsDiskFailing, health[node.ID].MissingCopies,
+		}
+	}
+	return nodes, pins
+}

@@ -1,0 +1,130 @@
+package native
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/row"
+)
+
+var pageBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
+
+type queryRequest struct {
+	selection
+	Limit *int `json:"limit"`
+}
+
+// pageTrailer holds the fields of a page that follow its rows.
+type pageTrailer struct {
+	NextCursor *string  `json:"next_cursor"`
+	Generation uint64   `json:"generation"`
+	Incomplete bool     `json:"incomplete"`
+	Gaps       []gap    `json:"gaps"`
+	Coverage   coverage `json:"coverage"`
+	Stats      stats    `json:"stats"`
+}
+
+type coverage struct {
+	timeRange
+	RetentionFloor timestamp        `json:"retention_floor"`
+	Groups         []row.GroupID    `json:"groups"`
+	Sources        []sourceCoverage `json:"sources"`
+	IsTruncated    bool             `json:"sources_truncated,omitempty"`
+}
+
+type sourceCoverage struct {
+	Group row.GroupID `json:"group"`
+	Kind  string      `json:"kind"`
+	ID    string      `json:"id"`
+	timeRange
+}
+
+type stats struct {
+	RowsScanned   int64 `json:"rows_scanned"`
+	BlocksScanned int64 `json:"blocks_scanned"`
+	BlocksSkipped int64 `json:"blocks_skipped"`
+	BytesRead     int64 `json:"bytes_read"`
+	// ScannedTo is the time up to which, in the query's order, the range is complete.
+	ScannedTo  timestamp `json:"scanned_to"`
+	DurationNS int64     `json:"duration_ns"`
+}
+
+func (s *Server) handleQuery(w http.ResponseWriter, r *http.Request) error {
+	startedAt := time.Now()
+	var request queryRequest
+	if err := ReadJSON(r, &request); err != nil {
+		return err
+	}
+	limit := query.DefaultLimit
+	if request.Limit != nil {
+		limit = *request.Limit
+	}
+	if limit < 1 || limit > query.MaxLimit {
+		return failure.Errorf(failure.InvalidRequest, "limit is %d, expected 1 to %d", limit, query.MaxLimit)
+	}
+	parsed, err := request.getQuery()
+	if err != nil {
+		return err
+	}
+	var page *query.Page
+	if request.Cursor != nil {
+		page, err = s.Engine.Continue(r.Context(), *request.Cursor, limit)
+	} else {
+		page, err = s.Engine.Start(r.Context(), parsed, limit)
+	}
+	if err != nil {
+		return err
+	}
+	return writePage(w, page, time.Since(startedAt))
+}
+
+// writePage puts each row on a line of its own, so that a client can split the rows without parsing them.
+func writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) error {
+	trailer, err := json.Marshal(newPageTrailer(page, duration))
+	if err != nil {
+		return err
+	}
+	body := pageBuffers.Get().(*bytes.Buffer)
+	defer pageBuffers.Put(body)
+	body.Reset()
+	body.WriteString(`{"rows":[`)
+	for index, encoded := range page.Rows {
+		if index > 0 {
+			body.WriteByte(',')
+		}
+		body.WriteByte('\n')
+		body.Write(encoded)
+	}
+	body.WriteString("\n],")
+	body.Write(trailer[1:])
+	body.WriteByte('\n')
+	writeBody(w, http.StatusOK, body.Bytes())
+	return nil
+}
+
+func newPageTrailer(page *query.Page, duration time.Duration) *pageTrailer {
+	covered := page.Coverage
+	trailer := &pageTrailer{
+		Generation: page.Generation, Incomplete: len(page.Gaps) > 0, Gaps: convertGaps(page.Gaps),
+		Coverage: coverage{
+			timeRange{timestamp(covered.Range.Low.Time), timestamp(covered.Range.High.Time)},
+			timestamp(covered.Floor), covered.Groups, make([]sourceCoverage, len(covered.Sources)), covered.IsTruncated,
+		},
+		Stats: stats{
+			page.Stats.RowsScanned, page.Stats.BlocksScanned, page.Stats.BlocksSkipped, page.Stats.BytesRead,
+			timestamp(covered.ScannedTo), int64(duration),
+		},
+	}
+	for index, source := range covered.Sources {
+		trailer.Coverage.Sources[index] = sourceCoverage{source.Group, source.Kind, source.Name, newTimeRange(source.MinTime, source.MaxTime)}
+	}
+	if page.NextCursor != "" {
+		trailer.NextCursor = &page.NextCursor
+	}
+	return trailer
+}

@@ -1,0 +1,87 @@
+package native
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+
+	"github.com/tovana/tollway/internal/api/jsonl"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// selection holds the request fields that select rows: those of a new query, or a cursor.
+type selection struct {
+	Query           string          `json:"query"`
+	Groups          []row.GroupID   `json:"groups"`
+	Start           json.RawMessage `json:"start"`
+	End             json.RawMessage `json:"end"`
+	Order           string          `json:"order"`
+	AllowIncomplete bool            `json:"allow_incomplete"`
+	// Cursor takes precedence: it holds the fields above as the first page received them.
+	Cursor *string `json:"cursor"`
+}
+
+func (s *selection) getQuery() (parsed query.Query, err error) {
+	parsed = query.Query{Filter: s.Query, Groups: s.Groups, AllowIncomplete: s.AllowIncomplete}
+	switch strings.ToLower(s.Order) {
+	case "", "asc":
+	case "desc":
+		parsed.Descending = true
+	default:
+		return parsed, failure.Errorf(failure.InvalidRequest, `order is %q, expected "asc" or "desc"`, s.Order)
+	}
+	if parsed.Start, err = parseTime("start", s.Start, math.MinInt64); err != nil {
+		return parsed, err
+	}
+	parsed.End, err = parseTime("end", s.End, math.MaxInt64)
+	return parsed, err
+}
+
+// parseTime reads a bound in any spelling that an append accepts. A time outside the int64 range saturates.
+func parseTime(field string, raw json.RawMessage, defaultTime int64) (int64, error) {
+	text := string(raw)
+	if strings.HasPrefix(text, `"`) {
+		_ = json.Unmarshal(raw, &text) // The decoder has validated raw.
+	}
+	if text == "" || text == "null" {
+		return defaultTime, nil
+	}
+	parsed, err := jsonl.ParseBound([]byte(text))
+	if err != nil {
+		return 0, failure.Errorf(failure.InvalidRequest, "%s: %w", field, err)
+	}
+	return parsed, nil
+}
+
+// timestamp is Unix nanoseconds, shown as RFC 3339 in UTC with nine fractional digits.
+type timestamp int64
+
+func (t timestamp) MarshalText() ([]byte, error) { return row.AppendTime(nil, int64(t)), nil }
+
+// timeRange is the half-open interval [Start, End).
+type timeRange struct {
+	Start timestamp `json:"start"`
+	End   timestamp `json:"end"`
+}
+
+// newTimeRange converts inclusive bounds.
+func newTimeRange(minTime, maxTime int64) timeRange {
+	return timeRange{timestamp(minTime), timestamp(min(maxTime, math.MaxInt64-1) + 1)}
+}
+
+type gap struct {
+	Group row.GroupID `json:"group"`
+	timeRange
+	Source string `json:"source"`
+	Cause  string `json:"cause"`
+}
+
+func convertGaps(gaps []query.Gap) []gap {
+	converted := make([]gap, len(gaps))
+	for index, found := range gaps {
+		converted[index] = gap{found.Group, newTimeRange(found.MinTime, found.MaxTime), found.Source, found.Cause}
+	}
+	return converted
+}

@@ -1,0 +1,129 @@
+// Package native serves Tollway's own HTTP API under /api/v1.
+package native
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tovana/tollway/internal/api/httpbody"
+	"github.com/tovana/tollway/internal/api/jsonl"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/intake"
+	"github.com/tovana/tollway/internal/query"
+)
+
+const (
+	maxRequestBytes = 1 << 20
+	// writeTimeout bounds how long a slow client holds the memory of a response.
+	writeTimeout = time.Minute
+)
+
+// Server holds the dependencies of the handlers.
+type Server struct {
+	Writer *intake.Writer
+	Engine *query.Engine
+	Member *control.Member
+}
+
+// Register adds the handlers to mux.
+func (s *Server) Register(mux *http.ServeMux) {
+	mux.Handle("POST /api/v1/append", Handler(s.handleAppend))
+	mux.Handle("POST /api/v1/query", Handler(s.handleQuery))
+	mux.Handle("GET /api/v1/catalog", Handler(s.handleCatalog))
+}
+
+// Handler is an HTTP handler whose error becomes the API's error response.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := h(w, r); err != nil {
+		WriteError(w, err)
+	}
+}
+
+// WriteError answers with the status and JSON body of err.
+func WriteError(w http.ResponseWriter, err error) {
+	code, status := failure.GetHTTPStatus(err)
+	if code == failure.Overloaded || code == failure.Unavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	body, _ := json.Marshal(map[string]map[string]string{"error": {"code": string(code), "message": err.Error()}}) // Strings always encode.
+	writeBody(w, status, append(body, '\n'))
+}
+
+// WriteJSON answers with the JSON encoding of value.
+func WriteJSON(w http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		writeBody(w, http.StatusOK, append(body, '\n'))
+	}
+	return err
+}
+
+func writeBody(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // A writer without deadlines has no slow client.
+	w.WriteHeader(status)
+	w.Write(body)
+}
+
+// ReadJSON decodes a request body that is one JSON object with known fields. An empty body is an empty object.
+func ReadJSON(r *http.Request, target any) error {
+	body, release, err := httpbody.Read(r)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if len(body) > maxRequestBytes {
+		return failure.Errorf(failure.TooLarge, "request body of %d bytes exceeds the limit of %d bytes", len(body), maxRequestBytes)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(target)
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return failure.Errorf(failure.InvalidRequest, "field %q of the request object cannot be the JSON %s", mismatch.Field, mismatch.Value)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return failure.Errorf(failure.InvalidRequest, "request body: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return failure.Errorf(failure.InvalidRequest, "request body has data after the JSON object, at byte %d", decoder.InputOffset())
+	}
+	return nil
+}
+
+type appendResponse struct {
+	Accepted int           `json:"accepted"`
+	Rejected int           `json:"rejected,omitempty"`
+	Errors   []rejectedRow `json:"errors,omitempty"`
+}
+
+type rejectedRow struct {
+	Index   uint32 `json:"index"`
+	Message string `json:"message"`
+}
+
+func (s *Server) handleAppend(w http.ResponseWriter, r *http.Request) error {
+	body, release, err := httpbody.Read(r)
+	if err != nil {
+		return err
+	}
+	defer release()
+	result, err := s.Writer.Append(r.Context(), r.Header.Get("Idempotency-Key"), body, jsonl.Decode)
+	if err != nil {
+		return err
+	}
+	response := appendResponse{Accepted: result.AcceptedCount, Rejected: result.RejectedCount}
+	for _, rejection := range result.Rejections {
+		response.Errors = append(response.Errors, rejectedRow{rejection.Index, rejection.Cause})
+	}
+	return WriteJSON(w, response)
+}

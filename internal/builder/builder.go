@@ -1,0 +1,91 @@
+// Package builder runs the builds that the catalog assigns to a node: publications of sealed journals, and
+// compactions of Segments.
+package builder
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// retryDelay is how long a failed build waits before it asks for another attempt.
+const retryDelay = time.Second
+
+// Config holds the dependencies of the builder.
+type Config struct {
+	Catalog  store.Catalog
+	Self     catalog.Replica
+	Journals *journal.Client
+	Store    *store.Store
+	Pool     *schedule.Pool
+	// Concurrency bounds the slices of builds that hold rows in memory at once.
+	Concurrency int
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+type builder struct {
+	Config
+	slots    *semaphore.Weighted
+	outcomes *prometheus.CounterVec
+}
+
+// Run runs the node's builds until ctx ends. A build stops when the catalog no longer lists it.
+func Run(ctx context.Context, config Config) {
+	b := &builder{
+		Config: config, slots: semaphore.NewWeighted(int64(config.Concurrency)),
+		outcomes: promauto.With(config.Registerer).NewCounterVec(
+			prometheus.CounterOpts{Name: "tollway_builds_total", Help: "Builds that this node ended, by outcome."}, []string{"outcome"}),
+	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	running := map[catalog.BuildID]context.CancelFunc{}
+	for {
+		generation, replaced := config.Catalog.Watch()
+		for id, cancel := range running {
+			if generation.GetBuild(id) == nil {
+				cancel()
+				delete(running, id)
+			}
+		}
+		for _, build := range generation.Builds {
+			if build.Builder == config.Self && running[build.ID] == nil {
+				buildCtx, cancel := context.WithCancel(ctx)
+				running[build.ID] = cancel
+				goroutines.Go(func() { b.runBuild(buildCtx, generation, build) })
+			}
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (b *builder) runBuild(ctx context.Context, generation *catalog.Generation, build *catalog.Build) {
+	parts, err := b.buildParts(ctx, generation, build)
+	if err == nil {
+		b.outcomes.WithLabelValues("built").Inc()
+		_, err = b.Catalog.Propose(ctx, catalog.Edit{FinishBuild: &catalog.FinishBuild{ID: build.ID, Parts: parts}})
+	}
+	// ctx ends once the build leaves the catalog, which also follows a success whose reply was lost.
+	if err == nil || !schedule.Sleep(ctx, retryDelay) {
+		return
+	}
+	b.outcomes.WithLabelValues("failed").Inc()
+	b.Logger.Warn("build failed and will be retried", "build", build.ID, "group", build.Group, "window", build.FirstWindow, "error", err)
+	if _, err := b.Catalog.Propose(ctx, catalog.Edit{AbortBuild: &catalog.AbortBuild{ID: build.ID}}); err != nil && ctx.Err() == nil {
+		b.Logger.Warn("cannot abort a build", "build", build.ID, "error", err)
+	}
+}

@@ -1,0 +1,57 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// output numbers the parts of one build and stores them on its copyset.
+type output struct {
+	builder *builder
+	build   *catalog.Build
+	nodes   []row.NodeID
+	mutex   sync.Mutex
+	parts   []catalog.PartInfo
+}
+
+// storePart returns once a second node has verified the part and the required number of nodes have made it durable.
+func (o *output) storePart(ctx context.Context, content []byte, info catalog.PartInfo) error {
+	o.mutex.Lock()
+	id := catalog.PartID{Build: o.build.ID, Index: uint32(len(o.parts))}
+	o.parts = append(o.parts, info)
+	o.mutex.Unlock()
+
+	generation, self := o.builder.Catalog.Current(), o.builder.Self.Node
+	nodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node row.NodeID) bool { return !generation.IsUp(node) })
+	verifier := self // Only in a cluster that keeps one copy does no other node qualify.
+	if others := slices.DeleteFunc(slices.Clone(nodes), func(node row.NodeID) bool { return node == self }); len(others) > 0 {
+		verifier = others[rand.IntN(len(others))]
+	}
+	results := make([]error, len(nodes))
+	var puts sync.WaitGroup
+	for index, node := range nodes {
+		puts.Go(func() {
+			results[index] = o.builder.Store.PutPart(ctx, node, &store.PutRequest{ID: id, Info: info, Content: content, IsVerifier: node == verifier})
+		})
+	}
+	puts.Wait()
+	copyCount, isVerified := 0, false
+	for index, err := range results {
+		if err == nil {
+			copyCount++
+			isVerified = isVerified || nodes[index] == verifier
+		}
+	}
+	if copyCount < o.build.RequiredCopies || !isVerified {
+		return errors.Join(append(results, fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, o.build.RequiredCopies, isVerified))...)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// Recover skips more generation numbers, file IDs and incarnations than the lost edits can have used.
+	recoveryIDStep          = 1 << 32
+	recoveryIncarnationStep = 1 << 10
+)
+
+// DeclareLost replaces a part, or a sealed shard, of which no good copy is left, with a recorded gap.
+type DeclareLost struct {
+	Group row.GroupID
+	// Shard is 0 if the edit names Part.
+	Shard row.ShardID
+	Part  PartID
+	Cause string
+}
+
+func (e *DeclareLost) applyTo(g *Generation) error {
+	if e.Shard != 0 {
+		group, journal, shard, err := g.copyShard(e.Group, e.Shard)
+		if err != nil {
+			return err
+		}
+		if shard.Seal == nil || shard.Seal.Length == 0 {
+			return newConflict("shard %d is unsealed or empty", e.Shard)
+		}
+		group.Gaps = appendCopy(group.Gaps, Gap{shard.Seal.Summary.MinTime, shard.Seal.Summary.MaxTime, FormatShard(e.Shard), e.Cause})
+		shard.Seal = &Prefix{}
+		g.Builds = deleteCopy(g.Builds, func(build *Build) bool { return build.Group == e.Group && build.FirstWindow == journal.Window })
+		return nil
+	}
+	group, err := g.copyGroup(e.Group)
+	if err != nil {
+		return err
+	}
+	lost, segment := group.FindPart(e.Part)
+	if lost == nil {
+		return newConflict("part %s serves no window of group %d", e.Part, e.Group)
+	}
+	group.Gaps = appendCopy(group.Gaps, Gap{lost.Info.Summary.MinTime, lost.Info.Summary.MaxTime, FormatPart(e.Part), e.Cause})
+	g.retireParts(e.Group, group, slices.Index(group.Segments, segment), func(part *Part) bool { return part == lost })
+	return nil
+}
+
+// Recover is the first edit after a forced quorum. Edits that only the lost voters knew can have opened windows, so
+// it records a gap in every group, and makes sure that no number or ID of theirs is used again.
+type Recover struct {
+	// Newest is the newest generation that any running node knew. It replaces an older catalog.
+	Newest *Generation
+	Time   int64
+}
+
+func (e *Recover) applyTo(g *Generation) error {
+	if e.Newest.Number >= g.Number {
+		*g = *e.Newest
+	}
+	if len(g.Groups) == 0 {
+		return newConflict("no survivor has a catalog")
+	}
+	g.Number += recoveryIDStep
+	g.LastShard += recoveryIDStep
+	g.LastBuild += recoveryIDStep
+	g.Builds = nil
+	for _, node := range g.Nodes {
+		g.MinIncarnation = max(g.MinIncarnation, node.Incarnation+recoveryIncarnationStep)
+	}
+	gap := Gap{math.MinInt64, e.Time + int64(row.MaxFutureTime), "catalog", "the catalog's quorum was lost, possibly with windows that no survivor knew"}
+	for id := range g.Groups {
+		group := copyItem(&g.Groups, id)
+		group.Gaps = appendCopy(group.Gaps, gap)
+	}
+	return nil
+}
+
+// AcceptGaps removes the gaps that name Source, so that queries no longer report the loss.
+type AcceptGaps struct{ Source string }
+
+func (e *AcceptGaps) applyTo(g *Generation) error {
+	isAccepted := func(gap Gap) bool { return gap.Source == e.Source }
+	err := newConflict("no gap has the source %q", e.Source)
+	for id, group := range g.Groups {
+		if slices.ContainsFunc(group.Gaps, isAccepted) {
+			copyItem(&g.Groups, id).Gaps, err = deleteCopy(group.Gaps, isAccepted), nil
+		}
+	}
+	return err
+}

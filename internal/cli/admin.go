@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	drainPollInterval = time.Second
+	verifyTimeout     = 24 * time.Hour
+)
+
+type adminCommand struct {
+	Drain         drainCommand         `cmd:"" help:"Move all data off a node, and wait until it holds none. Risks nothing."`
+	Remove        removeCommand        `cmd:"" help:"Declare a dead or drained node gone. Rows that only it had are lost, and become a gap."`
+	ReplaceVoter  replaceVoterCommand  `cmd:"" help:"Move a catalog vote to another node. Needs a quorum; risks no row."`
+	Verify        verifyCommand        `cmd:"" help:"Check every stored byte, and start repairs. Costs disk reads."`
+	RecoverQuorum recoverQuorumCommand `cmd:"" help:"Continue the catalog after most voters are lost for good. Records a gap in every group."`
+	AcceptGap     acceptGapCommand     `cmd:"" help:"Stop reporting a recorded gap. Answers then omit its lost rows without a flag."`
+}
+
+// riskFlags are the flags of a command that can lose or hide rows.
+type riskFlags struct {
+	Client clientFlags `embed:""`
+	Yes    bool        `help:"Accept the risk. Without it, the command only states the risk."`
+}
+
+func (f riskFlags) runCommand(ctx context.Context, streams Streams, risk string, command client.AdminCommand, request client.AdminRequest) error {
+	if !f.Yes {
+		return fmt.Errorf("%s\nNothing was changed. Repeat the command with --yes to accept this", risk)
+	}
+	return f.Client.runAdminCommand(ctx, streams, command, request)
+}
+
+func (f clientFlags) runAdminCommand(ctx context.Context, streams Streams, command client.AdminCommand, request client.AdminRequest) error {
+	apiClient, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	for {
+		result, err := apiClient.RunAdminCommand(ctx, command, request)
+		if err != nil {
+			return err
+		}
+		if command != client.AdminDrain || request.Cancel || result.RemainingSources == 0 {
+			return streams.writeOutput(fmt.Appendf(nil, "%s is complete in generation %d\n", command, result.Generation))
+		}
+		streams.printMessage("%d shards and copysets are still on node %d", result.RemainingSources, request.Node)
+		schedule.Sleep(ctx, drainPollInterval)
+	}
+}
+
+type drainCommand struct {
+	Client clientFlags `embed:""`
+	Node   uint32      `arg:"" help:"ID of the node."`
+	Cancel bool        `help:"Let the node take data again."`
+}
+
+func (c *drainCommand) Run(ctx context.Context, streams Streams) error {
+	return c.Client.runAdminCommand(ctx, streams, client.AdminDrain, client.AdminRequest{Node: c.Node, Cancel: c.Cancel})
+}
+
+type removeCommand struct {
+	Risk riskFlags `embed:""`
+	Node uint32    `arg:"" help:"ID of the node."`
+}
+
+func (c *removeCommand) Run(ctx context.Context, streams Streams) error {
+	const risk = "removal treats the node's disk as empty. If another replica of one of its shards is also lost, " +
+		"committed rows can be lost, and the catalog records a gap. If the node can come back, start it instead."
+	return c.Risk.runCommand(ctx, streams, risk, client.AdminRemove, client.AdminRequest{Node: c.Node})
+}
+
+type replaceVoterCommand struct {
+	Client clientFlags `embed:""`
+	Old    uint32      `placeholder:"ID" help:"Voter to replace, which can be dead. Without it, the new voter is added."`
+	New    uint32      `placeholder:"ID" required:"" help:"Running node that becomes a voter."`
+}
+
+func (c *replaceVoterCommand) Run(ctx context.Context, streams Streams) error {
+	return c.Client.runAdminCommand(ctx, streams, client.AdminReplaceVoter, client.AdminRequest{Node: c.Old, NewNode: c.New})
+}
+
+type recoverQuorumCommand struct {
+	Risk      riskFlags `embed:""`
+	Survivors []string  `arg:"" help:"Peer addresses of all surviving voters. --address must name one of these nodes."`
+}
+
+func (c *recoverQuorumCommand) Run(ctx context.Context, streams Streams) error {
+	const risk = "catalog edits that only the lost voters knew are discarded, with the rows in the windows that they opened, " +
+		"so every group gets a gap. The lost voters must never start again on their old disks."
+	return c.Risk.runCommand(ctx, streams, risk, client.AdminRecoverQuorum, client.AdminRequest{Survivors: c.Survivors})
+}
+
+type acceptGapCommand struct {
+	Risk   riskFlags `embed:""`
+	Source string    `arg:"" help:"Source of the gap, as the catalog command shows it."`
+}
+
+func (c *acceptGapCommand) Run(ctx context.Context, streams Streams) error {
+	const risk = "queries will report complete answers although the rows of this gap may be missing from them."
+	return c.Risk.runCommand(ctx, streams, risk, client.AdminAcceptGap, client.AdminRequest{Source: c.Source})
+}
+
+type verifyCommand struct {
+	Client      clientFlags `embed:""`
+	DeclareLost bool        `help:"Replace each source that has no good copy with a recorded gap, and delete what is left of it."`
+}
+
+func (c *verifyCommand) Run(ctx context.Context, streams Streams) error {
+	apiClient, err := c.Client.newClient(client.WithAttemptTimeout(verifyTimeout))
+	if err != nil {
+		return err
+	}
+	verification, err := apiClient.Verify(ctx, c.DeclareLost)
+	if err != nil {
+		return err
+	}
+	output := fmt.Appendf(nil, "checked %d copies, %d bytes\n", verification.CheckedCopies, verification.CheckedBytes)
+	for _, damaged := range verification.Damaged {
+		outcome := "being restored"
+		if damaged.IsLost {
+			outcome = "LOST"
+		}
+		output = fmt.Appendf(output, "%s of group %d on node %d: %s: %q\n", damaged.Source, damaged.Group, damaged.Node, outcome, damaged.Cause)
+	}
+	if err := streams.writeOutput(output); err != nil || len(verification.Damaged)+len(verification.Unreachable) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d copies are damaged; unreachable nodes: %v", len(verification.Damaged), verification.Unreachable)
+}

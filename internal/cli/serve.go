@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/tovana/tollway/internal/node"
+	"github.com/tovana/tollway/internal/row"
+)
+
+type serveCommand struct {
+	NodeID           row.NodeID    `name:"node-id" placeholder:"ID" help:"ID of this node, unique in the cluster. Default: assigned by the catalog."`
+	DataDirectory    string        `name:"data-dir" required:"" type:"path" placeholder:"DIR" help:"Directory of this node's files."`
+	HTTPAddress      string        `name:"http" default:"127.0.0.1:7400" help:"Address of the HTTP API, OTLP/HTTP and the web UI."`
+	GRPCAddress      string        `name:"grpc" default:"127.0.0.1:7401" help:"Address of OTLP/gRPC."`
+	PeerAddress      string        `name:"peer" default:"127.0.0.1:7402" help:"Address at which the other nodes reach this one."`
+	Seeds            []string      `placeholder:"ADDRESS" help:"Peer addresses of the initial catalog voters, the same on every node. Default: this node alone."`
+	FailureDomain    string        `placeholder:"NAME" help:"Name shared by nodes that fail together. Default: the host name."`
+	GroupCount       int           `name:"groups" default:"24" help:"Number of groups; fixed when the cluster is created."`
+	SealInterval     time.Duration `default:"20s" help:"Time for which a journal is active."`
+	Retention        time.Duration `default:"336h" help:"Age at which rows are deleted."`
+	JournalRetention time.Duration `default:"30s" help:"Time for which a journal is kept after its Segment is published."`
+	PinTimeout       time.Duration `default:"30s" help:"Time for which a query holds its generation between pages."`
+	LogLevel         slog.Level    `default:"info" help:"Least severe level in the log: debug, info, warn or error."`
+}
+
+func (c *serveCommand) Run(ctx context.Context, streams Streams) error {
+	return c.runNode(ctx, streams)
+}
+
+func (c *serveCommand) runNode(ctx context.Context, streams Streams, options ...func(*node.Environment)) error {
+	ctx, stop := cancelOnSignal(ctx)
+	defer stop()
+	if c.FailureDomain == "" {
+		var err error
+		if c.FailureDomain, err = os.Hostname(); err != nil {
+			return fmt.Errorf("get the default of --failure-domain: %w", err)
+		}
+	}
+	return node.Run(ctx, node.Config{
+		ID:               c.NodeID,
+		DataDirectory:    c.DataDirectory,
+		HTTPAddress:      c.HTTPAddress,
+		GRPCAddress:      c.GRPCAddress,
+		PeerAddress:      c.PeerAddress,
+		Seeds:            c.Seeds,
+		FailureDomain:    c.FailureDomain,
+		GroupCount:       c.GroupCount,
+		SealInterval:     c.SealInterval,
+		Retention:        c.Retention,
+		JournalRetention: c.JournalRetention,
+		PinTimeout:       c.PinTimeout,
+		Logger:           slog.New(slog.NewJSONHandler(streams.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
+	}, options...)
+}

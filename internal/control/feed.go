@@ -1,0 +1,115 @@
+// Package control keeps the cluster's catalog. Every node runs a Member, which follows the generations and reports
+// to the leader. The voter that leads Raft also runs the scheduler of rotation, seals, builds, repair and reclaim.
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tovana/tollway/internal/catalog"
+)
+
+// feedHistoryLength is the least number of recent edits kept for followers. One that lags more gets a snapshot.
+const feedHistoryLength = 2048
+
+// Feed publishes a node's newest generation. Readers take no lock.
+type Feed struct {
+	head atomic.Pointer[feedHead]
+	// mutex serializes writers.
+	mutex sync.Mutex
+}
+
+type feedHead struct {
+	generation *catalog.Generation
+	// edits lists the latest edits. The last one produced generation.
+	edits    []catalog.Edit
+	replaced chan struct{}
+}
+
+// update brings a follower up to date with either a snapshot or the edits that follow generation After.
+type update struct {
+	Snapshot *catalog.Generation
+	After    uint64
+	Edits    []catalog.Edit
+}
+
+// NewFeed returns a feed at the empty generation 0.
+func NewFeed() *Feed {
+	feed := &Feed{}
+	feed.head.Store(&feedHead{generation: &catalog.Generation{}, replaced: make(chan struct{})})
+	return feed
+}
+
+// Current returns the newest generation that this node knows.
+func (f *Feed) Current() *catalog.Generation { return f.head.Load().generation }
+
+// Watch returns the current generation and a channel that is closed when a newer one arrives.
+func (f *Feed) Watch() (*catalog.Generation, <-chan struct{}) {
+	head := f.head.Load()
+	return head.generation, head.replaced
+}
+
+// WaitUntil returns the first observed generation that satisfies the condition.
+func (f *Feed) WaitUntil(ctx context.Context, condition func(*catalog.Generation) bool) (*catalog.Generation, error) {
+	for {
+		generation, replaced := f.Watch()
+		if condition(generation) {
+			return generation, nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// WaitForNumber returns a generation whose number is at least the given one.
+func (f *Feed) WaitForNumber(ctx context.Context, number uint64) (*catalog.Generation, error) {
+	return f.WaitUntil(ctx, func(generation *catalog.Generation) bool { return generation.Number >= number })
+}
+
+// publish makes generation current unless the feed is already as new. edit produced it, or is nil for a snapshot.
+func (f *Feed) publish(generation *catalog.Generation, edit *catalog.Edit) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.head.Load()
+	if generation.Number <= previous.generation.Number {
+		return
+	}
+	next := &feedHead{generation: generation, replaced: make(chan struct{})}
+	if edit != nil && generation.Number == previous.generation.Number+1 {
+		next.edits = append(previous.edits[max(0, len(previous.edits)-feedHistoryLength):], *edit)
+	}
+	f.head.Store(next)
+	close(previous.replaced)
+}
+
+func (f *Feed) getUpdate(after uint64) *update {
+	head := f.head.Load()
+	missingCount := head.generation.Number - min(after, head.generation.Number)
+	if missingCount > uint64(len(head.edits)) {
+		return &update{Snapshot: head.generation}
+	}
+	return &update{After: after, Edits: head.edits[len(head.edits)-int(missingCount):]}
+}
+
+func (f *Feed) applyUpdate(received *update) error {
+	if received.Snapshot != nil {
+		f.publish(received.Snapshot, nil)
+	}
+	for index, edit := range received.Edits {
+		current := f.Current()
+		if current.Number != received.After+uint64(index) {
+			continue // Another stream already delivered this edit.
+		}
+		next, err := catalog.Apply(current, edit)
+		if err != nil {
+			return fmt.Errorf("apply a committed edit to generation %d: %w", current.Number, err)
+		}
+		f.publish(next, &edit)
+	}
+	return nil
+}

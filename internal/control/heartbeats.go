@@ -1,0 +1,69 @@
+package control
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// heartbeatTable holds the latest heartbeat from each peer address. It lives only in the leader's memory.
+type heartbeatTable struct {
+	mutex   sync.Mutex
+	entries heartbeatView
+}
+
+type heartbeatView map[string]*heartbeatEntry
+
+type heartbeatEntry struct {
+	heartbeat
+	receivedAt time.Time
+	// lastFailedShard is the newest shard that existed when the node last reported a failing disk.
+	lastFailedShard row.ShardID
+}
+
+func (t *heartbeatTable) record(message *heartbeat, lastShard row.ShardID) {
+	entry := &heartbeatEntry{heartbeat: *message, receivedAt: time.Now()}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		t.entries = heartbeatView{}
+	}
+	if message.Health.IsDiskFailing {
+		entry.lastFailedShard = lastShard
+	} else if previous := t.entries[message.PeerAddress]; previous != nil {
+		entry.lastFailedShard = previous.lastFailedShard
+	}
+	t.entries[message.PeerAddress] = entry
+}
+
+func (t *heartbeatTable) getView() heartbeatView {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.entries)
+}
+
+func (t *heartbeatTable) getReports(generation *catalog.Generation) (reports []NodeReport) {
+	view := t.getView()
+	for _, node := range generation.Nodes {
+		if entry := view.get(node); entry != nil && time.Since(entry.receivedAt) < getAnnouncementTimeout(generation) {
+			reports = append(reports, NodeReport{node.ID, entry.OldestGeneration, entry.PinCount, entry.Health})
+		}
+	}
+	return reports
+}
+
+// get returns the latest heartbeat of the node's current incarnation, or nil.
+func (v heartbeatView) get(node *catalog.Node) *heartbeatEntry {
+	if entry := v[node.PeerAddress]; entry != nil && entry.Self.Node == node.ID && entry.Self.Incarnation == node.Incarnation {
+		return entry
+	}
+	return nil
+}
+
+// getAnnouncementTimeout returns how long the oldest generation in a silent node's last heartbeat holds back reclaim.
+func getAnnouncementTimeout(generation *catalog.Generation) time.Duration {
+	return max(generation.Settings.PinTimeout, suspicionTimeout)
+}

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	// leaderCheckInterval is how long a call waits before it checks whether another voter has become the leader.
+	leaderCheckInterval = 150 * time.Millisecond
+	leaderRetryDelay    = 25 * time.Millisecond
+)
+
+// leaderClient finds the catalog leader and sends requests to it.
+type leaderClient struct {
+	endpoint *rpc.Endpoint
+	voters   atomic.Pointer[[]string]
+	leader   atomic.Pointer[string]
+	// searchSlot admits one search at a time; concurrent callers share its result.
+	searchSlot chan struct{}
+	searches   atomic.Uint64
+}
+
+func newLeaderClient(endpoint *rpc.Endpoint, seeds []string) *leaderClient {
+	client := &leaderClient{endpoint: endpoint, searchSlot: make(chan struct{}, 1)}
+	client.voters.Store(&seeds)
+	client.leader.Store(&seeds[0])
+	return client
+}
+
+// findLeader asks all voters for their status, and returns the address of the leader or else of the previous one.
+func (c *leaderClient) findLeader(ctx context.Context) string {
+	searches := c.searches.Load()
+	select {
+	case c.searchSlot <- struct{}{}:
+		defer func() { <-c.searchSlot }()
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil || c.searches.Load() != searches {
+		return *c.leader.Load()
+	}
+	defer c.searches.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, leaderCheckInterval)
+	defer cancel()
+	voters := *c.voters.Load()
+	leaders := make(chan string, len(voters))
+	for _, address := range voters {
+		go func() {
+			status, err := statusMethod.Call(ctx, c.endpoint, address, &struct{}{})
+			if err != nil {
+				leaders <- ""
+			} else {
+				leaders <- status.Leader
+			}
+		}()
+	}
+	previous := *c.leader.Load()
+	for range voters {
+		// A voter that names the previous leader can be out of date, so the search continues.
+		if leader := <-leaders; leader != "" && leader != previous {
+			c.leader.Store(&leader)
+			return leader
+		}
+	}
+	return previous
+}
+
+// callLeader repeats the call until a leader answers it or ctx ends. The request can take effect more than once.
+func callLeader[Request, Response any](
+	ctx context.Context, client *leaderClient, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	address := *client.leader.Load()
+	for {
+		attemptCtx, cancel := context.WithCancel(ctx)
+		timer := time.AfterFunc(leaderCheckInterval, func() { client.cancelOnLeaderChange(attemptCtx, cancel, address) })
+		response, err := method.Call(attemptCtx, client.endpoint, address, request)
+		timer.Stop()
+		cancel()
+		if code := failure.GetCode(err); code != failure.Unavailable && code != failure.NotLeader {
+			return response, err
+		}
+		previous := address
+		if address = *client.leader.Load(); address == previous {
+			address = client.findLeader(ctx)
+		}
+		if ctx.Err() != nil || (address == previous && !schedule.Sleep(ctx, leaderRetryDelay)) {
+			return nil, failure.Errorf(failure.Unavailable, "no catalog leader answered: %w", err)
+		}
+	}
+}
+
+// cancelOnLeaderChange ends a call to a paused or disconnected leader as soon as a successor exists.
+func (c *leaderClient) cancelOnLeaderChange(ctx context.Context, cancel func(), address string) {
+	for c.findLeader(ctx) == address && schedule.Sleep(ctx, leaderRetryDelay) {
+		continue
+	}
+	cancel()
+}

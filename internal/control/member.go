@@ -1,0 +1,232 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/consensus"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+const (
+	heartbeatInterval = 300 * time.Millisecond
+	// handoverTimeout bounds the wait for a stopping node's shards to be sealed.
+	handoverTimeout = 3 * time.Second
+)
+
+// Config holds the dependencies of a Member.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	FS       vfs.FS
+	Feed     *Feed
+	Journals *journal.Client
+	// Seeds lists the peer addresses of the initial voters.
+	Seeds []string
+	// GroupCount is used if this node creates the cluster. Durations apply once most voters have the same.
+	GroupCount int
+	Durations  catalog.Durations
+	// Now is the wall clock.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Member is one node's connection to the catalog.
+type Member struct {
+	*Feed
+	Pins *Pins
+
+	config     Config
+	voter      *consensus.Voter
+	client     *leaderClient
+	heartbeats heartbeatTable
+	self       atomic.Pointer[catalog.Replica]
+	getHealth  atomic.Pointer[func() Health]
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// StartMember starts the node's voter, if it is one, its heartbeats and its generation stream.
+func StartMember(config Config) (*Member, error) {
+	voter, err := consensus.Start(consensus.Config{
+		Endpoint: config.Endpoint, FS: config.FS, Seeds: config.Seeds, Logger: config.Logger, Registerer: config.Registerer,
+		StateMachine: &stateMachine{generation: &catalog.Generation{}, feed: config.Feed},
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	member := &Member{
+		Feed: config.Feed, Pins: &Pins{feed: config.Feed},
+		config: config, voter: voter, client: newLeaderClient(config.Endpoint, config.Seeds), cancel: cancel,
+	}
+	member.self.Store(&catalog.Replica{})
+	member.SetHealthSource(func() Health { return Health{} })
+	member.registerHandlers()
+	member.goroutines.Go(func() { member.sendHeartbeats(ctx) })
+	member.goroutines.Go(func() { member.followGenerations(ctx) })
+	member.goroutines.Go(func() { member.scheduleWhileLeader(ctx) })
+	return member, nil
+}
+
+// Close stops the member and its voter.
+func (m *Member) Close() error {
+	m.cancel()
+	m.goroutines.Wait()
+	return m.voter.Close()
+}
+
+// SetHealthSource sets the function whose result the heartbeats carry.
+func (m *Member) SetHealthSource(getHealth func() Health) { m.getHealth.Store(&getHealth) }
+
+// Join obtains this process's incarnation. It waits until the cluster has a leader.
+func (m *Member) Join(ctx context.Context, join catalog.Join) (catalog.Replica, error) {
+	join.BootID = rand.Uint64()
+	generation, err := m.Propose(ctx, catalog.Edit{Join: &join})
+	if err != nil {
+		return catalog.Replica{}, err
+	}
+	for _, node := range generation.Nodes {
+		if node.BootID == join.BootID {
+			self := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
+			m.self.Store(&self)
+			return self, nil
+		}
+	}
+	return catalog.Replica{}, fmt.Errorf("another process joined at the peer address %s", join.PeerAddress)
+}
+
+// Leave asks the leader to move this node's shards, and waits briefly until they are sealed.
+func (m *Member) Leave() error {
+	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+	defer cancel()
+	self := *m.self.Load()
+	if _, err := m.Propose(ctx, catalog.Edit{SetNodeState: &catalog.SetNodeState{Replica: self, State: catalog.NodeStopping}}); err != nil {
+		return err
+	}
+	canHandOver := true
+	_, err := m.WaitUntil(ctx, func(generation *catalog.Generation) bool {
+		upCount := countUpNodes(generation)
+		canHandOver = upCount >= generation.Settings.GetQuorum()
+		if upCount < generation.Settings.ReplicaCount {
+			return !canHandOver || !isSequencer(generation, self.Node) // The node stays a follower: none can replace it.
+		}
+		return !generation.HasUnsealedShards(self.Node, math.MaxUint64)
+	})
+	if canHandOver && m.voter.GetStatus().IsLeader {
+		err = errors.Join(err, m.voter.TransferLeadership(ctx))
+	}
+	return err
+}
+
+// Propose commits an edit and returns a generation that includes it. After a lost reply the edit is proposed
+// again, so a Conflict error can mean that it took effect.
+func (m *Member) Propose(ctx context.Context, edit catalog.Edit) (*catalog.Generation, error) {
+	number, err := callLeader(ctx, m.client, proposeMethod, &edit)
+	if err != nil {
+		return nil, err
+	}
+	return m.CatchUp(ctx, *number)
+}
+
+// ReadLatest returns a generation that includes every edit committed before the call.
+func (m *Member) ReadLatest(ctx context.Context) (*catalog.Generation, error) {
+	number, err := callLeader(ctx, m.client, readMethod, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return m.CatchUp(ctx, *number)
+}
+
+// GetReport returns the leader's view of the voters and of each node's pins and health.
+func (m *Member) GetReport(ctx context.Context) (*Report, error) {
+	return callLeader(ctx, m.client, reportMethod, &struct{}{})
+}
+
+func (m *Member) sendHeartbeats(ctx context.Context) {
+	var leaderGeneration uint64
+	for {
+		message := &heartbeat{
+			PeerAddress: m.config.Endpoint.Address(), Self: *m.self.Load(), WallClock: m.config.Now().UnixNano(),
+			Durations: m.config.Durations, Health: (*m.getHealth.Load())(),
+		}
+		message.OldestGeneration, message.PinCount = m.Pins.GetOldest()
+		callCtx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
+		reply, err := callLeader(callCtx, m.client, heartbeatMethod, message)
+		if err == nil {
+			m.client.voters.Store(&reply.Voters)
+			// A generation that the previous reply named is overdue: the relay is stalled.
+			_, err = m.CatchUp(callCtx, leaderGeneration)
+			leaderGeneration = reply.Generation
+		}
+		cancel()
+		if ctx.Err() != nil || (err == nil && !schedule.Sleep(ctx, heartbeatInterval)) {
+			return
+		}
+	}
+}
+
+func (m *Member) registerHandlers() {
+	endpoint := m.config.Endpoint
+	statusMethod.Handle(endpoint, func(context.Context, *struct{}) (*consensus.Status, error) {
+		return new(m.voter.GetStatus()), nil
+	})
+	watchMethod.Handle(endpoint, m.handleWatch)
+	readMethod.Handle(endpoint, func(ctx context.Context, _ *struct{}) (*uint64, error) {
+		err := m.voter.WaitLinearizable(ctx)
+		return new(m.Current().Number), err
+	})
+	handleOnLeader(m, heartbeatMethod, func(_ context.Context, message *heartbeat) (*heartbeatReply, error) {
+		generation := m.Current()
+		m.heartbeats.record(message, generation.LastShard)
+		return &heartbeatReply{generation.Number, m.voter.GetStatus().Voters}, nil
+	})
+	handleOnLeader(m, proposeMethod, func(ctx context.Context, edit *catalog.Edit) (*uint64, error) {
+		if _, err := m.WaitForNumber(ctx, 1); err != nil {
+			return nil, err
+		}
+		result, err := m.commit(ctx, *edit)
+		if err != nil {
+			return nil, err
+		}
+		return &result.generation, result.errors[0]
+	})
+	handleOnLeader(m, replaceVoterMethod, func(ctx context.Context, request *voterReplacement) (*struct{}, error) {
+		return &struct{}{}, m.voter.ReplaceVoter(ctx, request.OldAddress, request.NewAddress)
+	})
+	handleOnLeader(m, reportMethod, func(context.Context, *struct{}) (*Report, error) {
+		return &Report{endpoint.Address(), m.voter.GetStatus().Voters, m.heartbeats.getReports(m.Current())}, nil
+	})
+}
+
+func handleOnLeader[Request, Response any](
+	m *Member, method rpc.Method[Request, Response], handler func(context.Context, *Request) (*Response, error),
+) {
+	method.Handle(m.config.Endpoint, func(ctx context.Context, request *Request) (*Response, error) {
+		if !m.voter.GetStatus().IsLeader {
+			return nil, failure.Errorf(failure.NotLeader, "%s is not the catalog leader", m.config.Endpoint.Address())
+		}
+		return handler(ctx, request)
+	})
+}
+
+// commit replicates edits as one command. It works only on the leader.
+func (m *Member) commit(ctx context.Context, edits ...catalog.Edit) (commandResult, error) {
+	result, err := m.voter.Propose(ctx, encodeVersioned(edits))
+	committed, _ := result.(commandResult)
+	return committed, err
+}

@@ -1,0 +1,73 @@
+package control
+
+import (
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/consensus"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+// Every node answers these methods.
+var (
+	statusMethod = rpc.Method[struct{}, consensus.Status]{Name: "control.status", Class: rpc.ClassControl}
+	watchMethod  = rpc.Method[watchRequest, update]{Name: "control.watch", Class: rpc.ClassControl}
+)
+
+// Only the leader answers these methods.
+var (
+	heartbeatMethod    = rpc.Method[heartbeat, heartbeatReply]{Name: "control.heartbeat", Class: rpc.ClassControl}
+	readMethod         = rpc.Method[struct{}, uint64]{Name: "control.read", Class: rpc.ClassControl}
+	proposeMethod      = rpc.Method[catalog.Edit, uint64]{Name: "control.propose", Class: rpc.ClassControl}
+	replaceVoterMethod = rpc.Method[voterReplacement, struct{}]{Name: "control.replace_voter", Class: rpc.ClassControl}
+	reportMethod       = rpc.Method[struct{}, Report]{Name: "control.report", Class: rpc.ClassControl}
+)
+
+type voterReplacement struct{ OldAddress, NewAddress string }
+
+type watchRequest struct {
+	After uint64
+	// ClusterID is empty until the follower has a generation.
+	ClusterID string
+}
+
+// Health is the state of a node's storage.
+type Health struct {
+	// IsDiskFailing is set while writes fail, and IsDiskLow while little space is left.
+	IsDiskFailing, IsDiskLow bool
+	// RestoredGeneration is the newest generation in which every copy assigned to the node was present.
+	RestoredGeneration uint64
+	// MissingCopies counts the assigned copies that are absent or damaged.
+	MissingCopies int
+}
+
+type heartbeat struct {
+	PeerAddress string
+	// Self is zero until the node has joined.
+	Self      catalog.Replica
+	WallClock int64
+	Durations catalog.Durations
+	// OldestGeneration is the oldest generation that the node pins or could still pin.
+	OldestGeneration uint64
+	PinCount         int
+	Health           Health
+}
+
+type heartbeatReply struct {
+	Generation uint64
+	Voters     []string
+}
+
+// Report is the part of the cluster's state that lives only in the leader's memory.
+type Report struct {
+	Leader string
+	Voters []string
+	Nodes  []NodeReport
+}
+
+// NodeReport is the latest unexpired heartbeat of a node.
+type NodeReport struct {
+	Node             row.NodeID
+	OldestGeneration uint64
+	PinCount         int
+	Health           Health
+}

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// penalty ranks how unfit a node is for new data. A placement's penalty is the sum over its nodes.
+type penalty int
+
+const (
+	healthy penalty = 0
+	// discouraged nodes work, but are draining or short of space.
+	discouraged penalty = 1
+	// unusable nodes only fill a placement that has no better candidate.
+	unusable penalty = 10
+)
+
+func (s *scheduler) getPenalty(node *catalog.Node) penalty {
+	entry := s.heartbeats.get(node)
+	switch {
+	case node.State != catalog.NodeUp || (entry != nil && entry.Health.IsDiskFailing):
+		return unusable
+	case node.Draining || (entry != nil && entry.Health.IsDiskLow):
+		return discouraged
+	}
+	return healthy
+}
+
+func (s *scheduler) areHealthy(nodes []row.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id row.NodeID) bool { return s.getPenalty(s.generation.GetNode(id)) != healthy })
+}
+
+func (s *scheduler) countUsable(nodes []row.NodeID) (count int) {
+	for _, id := range nodes {
+		if s.getPenalty(s.generation.GetNode(id)) < unusable {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseNode returns the best node outside chosen: the healthiest, then in a failure domain that chosen does not
+// use, then the cheapest. It returns 0 if there is none.
+func (s *scheduler) chooseNode(chosen []row.NodeID, getCost func(row.NodeID) float64) row.NodeID {
+	type candidate struct {
+		id          row.NodeID
+		penalty     penalty
+		domainCount int
+		cost        float64
+	}
+	var best candidate
+	for _, node := range s.generation.Nodes {
+		if slices.Contains(chosen, node.ID) {
+			continue
+		}
+		current := candidate{node.ID, s.getPenalty(node), 0, getCost(node.ID)}
+		for _, id := range chosen {
+			if s.generation.GetNode(id).FailureDomain == node.FailureDomain {
+				current.domainCount++
+			}
+		}
+		if best.id == 0 || cmp.Or(cmp.Compare(current.penalty, best.penalty),
+			cmp.Compare(current.domainCount, best.domainCount), cmp.Compare(current.cost, best.cost)) < 0 {
+			best = current
+		}
+	}
+	return best.id
+}
+
+// completePlacement appends nodes to chosen until it has one for each replica, or no node is left.
+func (s *scheduler) completePlacement(chosen []row.NodeID, getCost func(row.NodeID) float64) []row.NodeID {
+	for len(chosen) < min(s.generation.Settings.ReplicaCount, len(s.generation.Nodes)) {
+		chosen = append(chosen, s.chooseNode(chosen, getCost))
+	}
+	return chosen
+}
+
+func getRandomCost(row.NodeID) float64 { return rand.Float64() }

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// suspicionTimeout is the heartbeat silence after which a node's shards and builds move.
+	suspicionTimeout = 1500 * time.Millisecond
+	// repairDelay is how long a node is down before its parts are replicated again, so that a restart moves none.
+	repairDelay = 30 * time.Second
+)
+
+type (
+	incarnationJoined catalog.Replica
+	nodeDown          row.NodeID
+)
+
+func (s *scheduler) planNodeStates() (edits []catalog.Edit) {
+	for _, node := range s.generation.Nodes {
+		self := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
+		entry := s.heartbeats.get(node)
+		isHeard := entry != nil && time.Since(entry.receivedAt) < suspicionTimeout
+		var state catalog.NodeState
+		switch age := s.getAge(incarnationJoined(self)); {
+		case node.State == catalog.NodeUp && !isHeard && age > suspicionTimeout:
+			state = catalog.NodeSuspected
+		case node.State == catalog.NodeSuspected && isHeard:
+			state = catalog.NodeUp
+		default:
+			continue
+		}
+		s.member.config.Logger.Warn("node changes state", "peer", node.ID, "state", state)
+		edits = append(edits, catalog.Edit{SetNodeState: &catalog.SetNodeState{Replica: self, State: state}})
+	}
+	return edits
+}
+
+// planRepairs replaces copyset members that are gone or draining, and releases former members once every current
+// member has restored its copies.
+func (s *scheduler) planRepairs() (edits []catalog.Edit) {
+	var replaced []row.NodeID
+	for _, node := range s.generation.Nodes {
+		if node.Draining || node.State == catalog.NodeRemoved || (node.State != catalog.NodeUp && s.getAge(nodeDown(node.ID)) > repairDelay) {
+			replaced = append(replaced, node.ID)
+		}
+	}
+	isReplaced := func(id row.NodeID) bool { return slices.Contains(replaced, id) }
+	for index, copyset := range s.generation.Copysets {
+		id := catalog.CopysetID(index)
+		if slices.ContainsFunc(copyset.Nodes, isReplaced) {
+			kept := slices.DeleteFunc(slices.Clone(copyset.Nodes), isReplaced)
+			keptCount := len(kept)
+			if nodes := s.completePlacement(kept, getRandomCost); len(nodes) == len(copyset.Nodes) && s.areHealthy(nodes[keptCount:]) {
+				edits = append(edits, catalog.Edit{ChangeCopyset: &catalog.ChangeCopyset{ID: id, Nodes: nodes}})
+			}
+		} else if len(copyset.Leaving) > 0 && s.isRestored(copyset) {
+			edits = append(edits, catalog.Edit{ReleaseCopyset: &catalog.ReleaseCopyset{ID: id, ChangedAt: copyset.ChangedAt}})
+		}
+	}
+	return edits
+}
+
+func (s *scheduler) isRestored(copyset *catalog.Copyset) bool {
+	return !slices.ContainsFunc(copyset.Nodes, func(id row.NodeID) bool {
+		entry := s.heartbeats.get(s.generation.GetNode(id))
+		return !s.generation.IsUp(id) || entry == nil || entry.Health.RestoredGeneration < copyset.ChangedAt
+	})
+}
+
+func countUpNodes(generation *catalog.Generation) (count int) {
+	for _, node := range generation.Nodes {
+		if node.State == catalog.NodeUp {
+			count++
+		}
+	}
+	return count
+}
+
+func isSequencer(generation *catalog.Generation, node row.NodeID) bool {
+	for shard := range generation.Shards() {
+		if shard.Seal == nil && shard.Replicas[0].Node == node {
+			return true
+		}
+	}
+	return false
+}

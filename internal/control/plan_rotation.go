@@ -1,0 +1,189 @@
+package control
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	// shardRowRate is the rows per second for which a group gets one more primary shard.
+	shardRowRate = 60_000
+	// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
+	idleShardLoad = 20
+	// keptPlacementDiscount makes a shard stay on its nodes unless others have clearly less load.
+	keptPlacementDiscount = 0.7
+	// fenceDelay is the time that writers get to move to the next window before the previous one is fenced.
+	fenceDelay  = 400 * time.Millisecond
+	sealTimeout = 30 * time.Second
+	// formationTimeout is how long the first windows wait for every seed to join.
+	formationTimeout = 2 * time.Second
+)
+
+type (
+	windowOpen  catalog.Windows
+	shardClosed row.ShardID
+	nodeLoads   map[row.NodeID]float64
+)
+
+// planRotations opens a group's next window when its interval ends, or early if a healthier placement exists.
+func (s *scheduler) planRotations() (edits []catalog.Edit) {
+	generation, now := s.generation, s.member.config.Now().UnixNano()
+	isForming := generation.LastShard == 0 && len(generation.Nodes) < len(s.member.config.Seeds) && time.Since(s.startedAt) < formationTimeout
+	if isForming || len(generation.Nodes) < generation.Settings.ReplicaCount {
+		return nil
+	}
+	loads := nodeLoads{}
+	for index, group := range generation.Groups {
+		s.measureRowRate(row.GroupID(index), group)
+		loads.add(getPlacements(group), s.rowRates[row.GroupID(index)], 1)
+	}
+	for index, group := range generation.Groups {
+		id, previous := row.GroupID(index), getPlacements(group)
+		isDue, currentPenalty := true, healthy
+		if previous != nil {
+			active := group.Journals[len(group.Journals)-1]
+			isDue, currentPenalty = s.isIntervalOver(id, active, now), s.getJournalPenalty(active)
+		}
+		if !isDue && currentPenalty == healthy {
+			continue
+		}
+		loads.add(previous, s.rowRates[id], -1)
+		placements, newPenalty := s.placeShards(s.rowRates[id], previous, loads)
+		if (isDue || newPenalty < currentPenalty) && s.countUsable(placements[0]) >= generation.Settings.GetQuorum() {
+			edits = append(edits, catalog.Edit{OpenWindow: &catalog.OpenWindow{Group: id, Window: group.NextWindow, Time: now, Placements: placements}})
+		}
+	}
+	return edits
+}
+
+// isIntervalOver staggers the groups: each rotates when the clock crosses its own phase of the seal interval.
+func (s *scheduler) isIntervalOver(group row.GroupID, active *catalog.Journal, now int64) bool {
+	settings := s.generation.Settings
+	interval := int64(settings.SealInterval)
+	phase := interval / int64(settings.GroupCount) * int64(group)
+	age := s.getAge(windowOpen{Group: group, FirstWindow: active.Window})
+	return (now-phase)/interval != (active.OpenTime-phase)/interval && age >= settings.SealInterval/10
+}
+
+// getJournalPenalty returns the penalty of the journal's worst shard.
+func (s *scheduler) getJournalPenalty(journal *catalog.Journal) (worst penalty) {
+	for _, shard := range journal.Shards {
+		worst = max(worst, sumPenalties(shard.Replicas, func(replica catalog.Replica) penalty {
+			node := s.generation.GetNode(replica.Node)
+			if entry := s.heartbeats.get(node); node.Incarnation != replica.Incarnation || (entry != nil && shard.ID <= entry.lastFailedShard) {
+				return unusable
+			}
+			return s.getPenalty(node)
+		}))
+	}
+	return worst
+}
+
+// sumPenalties counts the sequencer, which is first, twice.
+func sumPenalties[T any](replicas []T, getPenalty func(T) penalty) penalty {
+	total := getPenalty(replicas[0])
+	for _, replica := range replicas {
+		total += getPenalty(replica)
+	}
+	return total
+}
+
+// placeShards chooses the nodes of a window's primary shards and of its hedge shard, each with its own sequencer,
+// adds them to loads, and returns the penalty of the worst.
+func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads nodeLoads) (placements [][]row.NodeID, worst penalty) {
+	shardCount := int(math.Ceil(max(rowRate, 1)/shardRowRate)) + 1
+	var sequencers []row.NodeID
+	for index := range shardCount {
+		getCost := func(id row.NodeID) float64 {
+			if index < len(previous) && slices.Contains(previous[index], id) {
+				return loads[id] * keptPlacementDiscount
+			}
+			return loads[id]
+		}
+		sequencer := s.chooseNode(sequencers, getCost)
+		if index > 0 && (sequencer == 0 || s.getPenalty(s.generation.GetNode(sequencer)) == unusable) {
+			break
+		}
+		nodes := s.completePlacement([]row.NodeID{sequencer}, getCost)
+		loads.addShard(nodes, index, shardCount, rowRate, 1)
+		sequencers, placements = append(sequencers, sequencer), append(placements, nodes)
+		worst = max(worst, sumPenalties(nodes, func(id row.NodeID) penalty { return s.getPenalty(s.generation.GetNode(id)) }))
+	}
+	return placements, worst
+}
+
+func (l nodeLoads) add(placements [][]row.NodeID, rowRate, sign float64) {
+	for index, nodes := range placements {
+		l.addShard(nodes, index, len(placements), rowRate, sign)
+	}
+}
+
+func (l nodeLoads) addShard(nodes []row.NodeID, index, shardCount int, rowRate, sign float64) {
+	load := float64(idleShardLoad)
+	if primaryCount := max(1, shardCount-1); index < primaryCount {
+		load += rowRate / float64(primaryCount)
+	}
+	for _, id := range nodes {
+		l[id] += sign * load
+	}
+}
+
+// getPlacements returns the nodes of each shard of the group's active journal.
+func getPlacements(group *catalog.Group) (placements [][]row.NodeID) {
+	if len(group.Journals) == 0 {
+		return nil
+	}
+	for _, shard := range group.Journals[len(group.Journals)-1].Shards {
+		placements = append(placements, shard.GetNodes())
+	}
+	return placements
+}
+
+func (s *scheduler) measureRowRate(id row.GroupID, group *catalog.Group) {
+	for _, journal := range group.Journals {
+		if journal.IsSealed() {
+			duration := max(time.Duration(journal.CloseTime-journal.OpenTime), time.Second)
+			s.rowRates[id] = float64(journal.SumSeals().Summary.RowCount) / duration.Seconds()
+		}
+	}
+}
+
+// startSeals seals the shards of every window that writers have left.
+func (s *scheduler) startSeals(ctx context.Context) {
+	delay := min(fenceDelay, s.generation.Settings.SealInterval/2)
+	for _, group := range s.generation.Groups {
+		for _, journal := range group.Journals[:max(0, len(group.Journals)-1)] {
+			for _, shard := range journal.Shards {
+				if shard.Seal != nil || s.getAge(shardClosed(shard.ID)) < delay {
+					continue
+				}
+				if _, isRunning := s.sealing.LoadOrStore(shard.ID, true); !isRunning {
+					s.goroutines.Go(func() { s.sealShard(ctx, shard) })
+				}
+			}
+		}
+	}
+}
+
+func (s *scheduler) sealShard(ctx context.Context, shard *catalog.Shard) {
+	defer s.sealing.Delete(shard.ID)
+	config := s.member.config
+	sealCtx, cancel := context.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	result, err := config.Journals.Seal(sealCtx, shard)
+	if err != nil {
+		config.Logger.Warn("seal failed and will be retried", "group", shard.Group, "shard", shard.ID, "error", err)
+		schedule.Sleep(ctx, time.Second/2)
+		return
+	}
+	if result.LossCause != "" {
+		config.Logger.Error("rows may be lost; recording a gap", "group", shard.Group, "shard", shard.ID, "cause", result.LossCause)
+	}
+	s.commit(ctx, catalog.Edit{SealShard: &catalog.SealShard{Group: shard.Group, Shard: shard.ID, Prefix: result.Prefix, LossCause: result.LossCause}})
+}

@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	schedulerInterval = 100 * time.Millisecond
+	commitTimeout     = 5 * time.Second
+)
+
+// scheduler decides the catalog's edits during one term of leadership. It keeps only hints in memory: a new leader
+// starts a new scheduler, which restarts every timeout.
+type scheduler struct {
+	member    *Member
+	startedAt time.Time
+	// observed holds when each condition that planning asked about was first observed to hold.
+	observed, previouslyObserved map[any]time.Time
+	// rowRates holds each group's rows per second in its latest sealed window.
+	rowRates      map[row.GroupID]float64
+	floorRaisedAt time.Time
+	// sealing holds the IDs of the shards with a running seal.
+	sealing    sync.Map
+	goroutines sync.WaitGroup
+
+	// The inputs of the current round.
+	generation *catalog.Generation
+	heartbeats heartbeatView
+}
+
+func (m *Member) scheduleWhileLeader(ctx context.Context) {
+	for {
+		status, interval := m.voter.GetStatus(), schedulerInterval
+		if status.IsLeader {
+			m.config.Logger.Info("leading the catalog", "term", status.Term)
+			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), rowRates: map[row.GroupID]float64{}}).run(ctx, status.Term)
+		} else if !status.IsVoter && !slices.Contains(m.config.Seeds, m.config.Endpoint.Address()) {
+			interval = time.Second
+		}
+		if !schedule.Sleep(ctx, interval) {
+			return
+		}
+	}
+}
+
+func (s *scheduler) run(ctx context.Context, term uint64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.goroutines.Wait()
+	defer cancel()
+	for {
+		if status := s.member.voter.GetStatus(); !status.IsLeader || status.Term != term {
+			return
+		}
+		s.generation, s.heartbeats = s.member.Current(), s.member.heartbeats.getView()
+		s.previouslyObserved, s.observed = s.observed, make(map[any]time.Time, len(s.observed))
+		if edits := s.planRound(ctx); len(edits) > 0 {
+			s.commit(ctx, edits...)
+		}
+		interval := schedulerInterval
+		if s.generation.Number > 0 {
+			interval = min(interval, s.generation.Settings.SealInterval/4)
+		}
+		sleptAt := time.Now()
+		if !schedule.Sleep(ctx, interval) || time.Since(sleptAt) > suspicionTimeout/2 {
+			return // After a pause of this process every heartbeat looks overdue, so the timeouts restart.
+		}
+	}
+}
+
+func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
+	if s.generation.Number == 0 {
+		return s.planInitialization()
+	}
+	s.startSeals(ctx)
+	return slices.Concat(s.planNodeStates(), s.planRotations(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
+}
+
+func (s *scheduler) commit(ctx context.Context, edits ...catalog.Edit) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	result, err := s.member.commit(ctx, edits...)
+	for _, err := range append(result.errors, err) {
+		if err != nil {
+			s.member.config.Logger.Debug("scheduled edit was not applied", "error", err)
+		}
+	}
+}
+
+// getAge returns for how long every round has called it with this comparable key.
+func (s *scheduler) getAge(condition any) time.Duration {
+	since, ok := s.previouslyObserved[condition]
+	if !ok {
+		since = time.Now()
+	}
+	s.observed[condition] = since
+	return time.Since(since)
+}

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"fmt"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+// versioned is the envelope of every command and snapshot in the Raft log.
+type versioned[T any] struct {
+	Version int
+	Content T
+}
+
+func encodeVersioned[T any](content T) []byte {
+	encoded, err := rpc.Marshal(versioned[T]{catalog.FormatVersion, content})
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", content, err))
+	}
+	return encoded
+}
+
+func decodeVersioned[T any](encoded []byte) (T, error) {
+	var envelope versioned[T]
+	err := rpc.Unmarshal(encoded, &envelope)
+	if err == nil && envelope.Version != catalog.FormatVersion {
+		err = fmt.Errorf("catalog format version %d is not supported; expected %d", envelope.Version, catalog.FormatVersion)
+	}
+	return envelope.Content, err
+}
+
+// stateMachine applies the Raft log on a voter. A command is a list of edits, each accepted or rejected by itself.
+type stateMachine struct {
+	generation *catalog.Generation
+	feed       *Feed
+}
+
+// commandResult holds the generation after a command and the error of each of its edits.
+type commandResult struct {
+	generation uint64
+	errors     []error
+}
+
+func (m *stateMachine) Apply(command []byte) any {
+	edits, err := decodeVersioned[[]catalog.Edit](command)
+	if err != nil {
+		// Skipping a command that other voters apply would give one generation number two contents.
+		panic(fmt.Sprintf("decode a committed catalog command: %v", err))
+	}
+	editErrors := make([]error, len(edits))
+	for index := range edits {
+		var next *catalog.Generation
+		if next, editErrors[index] = catalog.Apply(m.generation, edits[index]); next != nil {
+			m.generation = next
+			m.feed.publish(next, &edits[index])
+		}
+	}
+	return commandResult{m.generation.Number, editErrors}
+}
+
+func (m *stateMachine) Snapshot() func() []byte {
+	generation := m.generation
+	return func() []byte { return encodeVersioned(generation) }
+}
+
+func (m *stateMachine) Restore(snapshot []byte) error {
+	generation, err := decodeVersioned[*catalog.Generation](snapshot)
+	if err == nil {
+		m.generation = generation
+		m.feed.publish(generation, nil)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	// relayFanOut is the number of nodes that follow one relay.
+	relayFanOut = 16
+	// watchTimeout is how long a relay holds a request open when it has nothing new.
+	watchTimeout = 5 * time.Second
+	// streamDelay is how long CatchUp waits for the stream before it asks the leader.
+	streamDelay = 3 * time.Millisecond
+)
+
+// CatchUp returns a generation whose number is at least that of a committed generation.
+func (m *Member) CatchUp(ctx context.Context, number uint64) (*catalog.Generation, error) {
+	if generation := m.Current(); generation.Number >= number {
+		return generation, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(streamDelay, func() {
+		for m.Current().Number < number && ctx.Err() == nil {
+			callCtx, cancelCall := context.WithCancel(ctx)
+			leader := *m.client.leader.Load()
+			check := time.AfterFunc(leaderCheckInterval, func() { m.client.cancelOnLeaderChange(callCtx, cancelCall, leader) })
+			if m.pullUpdate(callCtx, leader) != nil && schedule.Sleep(ctx, leaderRetryDelay) {
+				m.client.findLeader(ctx)
+			}
+			check.Stop()
+			cancelCall()
+		}
+	})
+	defer timer.Stop()
+	generation, err := m.WaitForNumber(ctx, number)
+	if err != nil {
+		return nil, failure.Errorf(failure.Unavailable, "catalog generation %d has not reached this node: %w", number, err)
+	}
+	return generation, nil
+}
+
+// followGenerations keeps the feed of a node that is not a voter current. A voter's feed follows its Raft log.
+func (m *Member) followGenerations(ctx context.Context) {
+	var err error
+	for ctx.Err() == nil {
+		if m.voter.GetStatus().IsVoter {
+			schedule.Sleep(ctx, time.Second)
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, 2*watchTimeout)
+		if err = m.pullUpdate(callCtx, m.chooseRelay(err != nil)); err != nil {
+			schedule.Sleep(ctx, heartbeatInterval)
+		}
+		cancel()
+	}
+}
+
+// chooseRelay returns this node's parent in a tree over the nodes in ID order, whose roots follow the voters.
+func (m *Member) chooseRelay(hasFailed bool) string {
+	nodes, self := m.Current().Nodes, m.self.Load().Node
+	index := slices.IndexFunc(nodes, func(node *catalog.Node) bool { return node.ID == self })
+	if !hasFailed && index >= relayFanOut && nodes[index/relayFanOut].State == catalog.NodeUp {
+		return nodes[index/relayFanOut].PeerAddress
+	}
+	voters := *m.client.voters.Load()
+	return voters[rand.IntN(len(voters))]
+}
+
+func (m *Member) pullUpdate(ctx context.Context, address string) error {
+	current := m.Current()
+	received, err := watchMethod.Call(ctx, m.config.Endpoint, address, &watchRequest{current.Number, current.Settings.ClusterID})
+	if err != nil {
+		return err
+	}
+	return m.applyUpdate(received)
+}
+
+func (m *Member) handleWatch(ctx context.Context, request *watchRequest) (*update, error) {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	generation, _ := m.WaitForNumber(ctx, request.After+1)
+	if generation == nil {
+		return &update{}, nil
+	}
+	if request.ClusterID != "" && request.ClusterID != generation.Settings.ClusterID {
+		return nil, failure.Errorf(failure.Conflict, "relay is in cluster %s, expected %s", generation.Settings.ClusterID, request.ClusterID)
+	}
+	return m.getUpdate(request.After), nil
+}

@@ -1,0 +1,81 @@
+// Package node wires the packages of one node together.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+const (
+	minSealInterval = 10 * time.Millisecond
+	maxRetention    = 50 * 365 * 24 * time.Hour
+)
+
+// Config is what an operator sets.
+type Config struct {
+	// ID 0 lets the catalog choose one, and remember it by PeerAddress.
+	ID                                    row.NodeID
+	DataDirectory                         string
+	HTTPAddress, GRPCAddress, PeerAddress string
+	// Seeds lists the peer addresses of the initial voters. If it is empty, the node forms a cluster by itself.
+	Seeds         []string
+	FailureDomain string
+	GroupCount    int
+
+	SealInterval, Retention, JournalRetention, PinTimeout time.Duration
+
+	Logger *slog.Logger
+}
+
+// Environment is the machine under a node. Simulations and fault tests replace it.
+type Environment struct {
+	FS vfs.FS
+	// PeerNetwork connects nodes. ClientNetwork has the HTTP and gRPC listeners.
+	PeerNetwork, ClientNetwork rpc.Network
+	// Interceptor, unless nil, sees each call between nodes.
+	Interceptor rpc.Interceptor
+	// Now is the wall clock.
+	Now         func() time.Time
+	CoreCount   int
+	MemoryBytes int64
+}
+
+func (c *Config) validate() error {
+	if len(c.Seeds) == 0 {
+		c.Seeds = []string{c.PeerAddress}
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	var err error
+	check := func(isValid bool, format string, args ...any) {
+		if !isValid {
+			err = errors.Join(err, fmt.Errorf(format, args...))
+		}
+	}
+	check(c.GroupCount >= 1 && c.GroupCount <= math.MaxUint16, "groups is %d, expected 1 to %d", c.GroupCount, math.MaxUint16)
+	check(c.SealInterval >= minSealInterval, "seal-interval is %s, expected at least %s", c.SealInterval, minSealInterval)
+	check(c.Retention > 0 && c.Retention <= maxRetention, "retention is %s, expected more than 0s and at most %s", c.Retention, maxRetention)
+	check(c.JournalRetention >= 0, "journal-retention is %s, expected at least 0s", c.JournalRetention)
+	check(c.PinTimeout >= 0, "pin-timeout is %s, expected at least 0s", c.PinTimeout)
+	check(len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) == len(c.Seeds), "seeds %v has a repeated address", c.Seeds)
+	return err
+}
+
+func (c *Config) getDurations() catalog.Durations {
+	return catalog.Durations{SealInterval: c.SealInterval, Retention: c.Retention, JournalRetention: c.JournalRetention, PinTimeout: c.PinTimeout}
+}
+
+// ChooseSeeds returns the initial voters of a cluster with these peer addresses: the first 5, 3 or 1.
+func ChooseSeeds(peerAddresses []string) []string {
+	count := min(len(peerAddresses), 5)
+	return peerAddresses[:count-1+count%2]
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/api/otlp"
+	"github.com/tovana/tollway/internal/failure"
+)
+
+const (
+	readinessPollInterval = 20 * time.Millisecond
+	headerTimeout         = 10 * time.Second
+	bodyTimeout           = 2 * time.Minute
+	idleTimeout           = 5 * time.Minute
+	// drainTimeout bounds the wait for running requests when the node stops.
+	drainTimeout = 2 * time.Second
+)
+
+// frontend owns the listeners for clients. They open first, so that a busy port fails at once and a starting node
+// answers 503.
+type frontend struct {
+	node         *node
+	mux          *http.ServeMux
+	httpServer   *http.Server
+	grpcListener net.Listener
+	grpcServer   *grpc.Server
+	servers      sync.WaitGroup
+	isActive     chan struct{}
+}
+
+func (n *node) startFrontend() (*frontend, error) {
+	httpListener, err := n.ClientNetwork.Listen(n.HTTPAddress)
+	if err != nil {
+		return nil, err
+	}
+	grpcListener, err := n.ClientNetwork.Listen(n.GRPCAddress)
+	if err != nil {
+		return nil, errors.Join(err, httpListener.Close())
+	}
+	f := &frontend{node: n, mux: http.NewServeMux(), grpcListener: grpcListener, isActive: make(chan struct{})}
+	f.mux.Handle("GET /readyz", native.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		if !n.isReady.Load() {
+			return failure.Errorf(failure.Unavailable, "node is joining, restoring its copies or stopping")
+		}
+		return native.WriteJSON(w, map[string]bool{"ready": true})
+	}))
+	f.mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	f.mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	f.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	f.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	f.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	f.httpServer = &http.Server{
+		Handler: n.instrumentHTTP(refuseOtherOrigins(n.HTTPAddress, f)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+	f.servers.Go(func() { _ = f.httpServer.Serve(httpListener) }) // It returns when the server is closed.
+	return f, nil
+}
+
+func (f *frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	select {
+	case <-f.isActive:
+	default:
+		if _, pattern := f.mux.Handler(r); pattern == "" {
+			native.WriteError(w, failure.Errorf(failure.Unavailable, "node has not joined its cluster yet"))
+			return
+		}
+	}
+	f.mux.ServeHTTP(w, r)
+}
+
+// activate starts to serve the data APIs.
+func (f *frontend) activate(api *native.Server) {
+	api.Register(f.mux)
+	otlp.RegisterHTTP(f.mux, api.Writer)
+	close(f.isActive)
+	f.grpcServer = otlp.NewGRPCServer(api.Writer)
+	f.servers.Go(func() { _ = f.grpcServer.Serve(f.grpcListener) }) // It returns when the server is stopped.
+}
+
+// drain refuses new requests and waits briefly for the running ones.
+func (f *frontend) drain() {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, f.grpcServer.Stop)()
+	var stops sync.WaitGroup
+	stops.Go(f.grpcServer.GracefulStop)
+	if err := f.httpServer.Shutdown(ctx); err != nil {
+		f.node.Logger.Warn("requests were still running when the node stopped", "error", err)
+	}
+	stops.Wait()
+}
+
+func (f *frontend) close() {
+	_ = f.httpServer.Close() // Errors here only say that a listener is already closed.
+	_ = f.grpcListener.Close()
+	if f.grpcServer != nil {
+		f.grpcServer.Stop()
+	}
+	f.servers.Wait()
+}

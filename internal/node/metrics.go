@@ -1,0 +1,86 @@
+package node
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// instrumentHTTP records the duration of each request by route and status.
+func (n *node) instrumentHTTP(next http.Handler) http.Handler {
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	durations := promauto.With(n.registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tollway_http_request_duration_seconds", Help: "Duration of HTTP requests.",
+		Buckets: []float64{.001, .0025, .005, .01, .02, .05, .1, .25, 1, 5},
+	}, []string{"route", "status"})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		startedAt, recorder := time.Now(), &statusRecorder{w, http.StatusOK}
+		next.ServeHTTP(recorder, r)
+		durations.WithLabelValues(r.Pattern, strconv.Itoa(recorder.status)).Observe(time.Since(startedAt).Seconds())
+	})
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r *statusRecorder) WriteHeader(status int) {
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func (n *node) registerMetrics(files *store.Store) {
+	addGauge := func(name, help string, getValue func(*catalog.Generation) int64) {
+		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tollway_" + name, Help: help},
+			func() float64 { return float64(getValue(n.member.Current())) })
+	}
+	addGauge("journal_bytes", "Bytes of journal files on this node.", func(*catalog.Generation) int64 { return files.Journals.GetUsage().Bytes })
+	addGauge("segment_bytes", "Bytes of serving part files on this node.", func(*catalog.Generation) int64 { return files.GetStatus().PartBytes })
+	addGauge("missing_copies", "Copies assigned to this node that are absent or damaged.", func(*catalog.Generation) int64 {
+		return int64(files.GetStatus().MissingCopies)
+	})
+	addGauge("catalog_generation", "Newest generation known to this node.", func(g *catalog.Generation) int64 { return int64(g.Number) })
+	addGauge("oldest_pin_lag", "Generations between this node's oldest pin and its newest generation.", func(g *catalog.Generation) int64 {
+		oldest, _ := n.member.Pins.GetOldest()
+		return max(0, int64(g.Number)-int64(oldest))
+	})
+	addGauge("build_backlog", "Closed windows in the cluster that are not published yet.", func(g *catalog.Generation) int64 {
+		return sumOver(g.Groups, func(group *catalog.Group) int { return max(0, len(group.Journals)-1) })
+	})
+	addGauge("gaps", "Recorded gaps in the cluster.", func(g *catalog.Generation) int64 {
+		return sumOver(g.Groups, func(group *catalog.Group) int { return len(group.Gaps) })
+	})
+	addGauge("nodes_down", "Nodes in the cluster that are suspected or stopping.", func(g *catalog.Generation) int64 {
+		return sumOver(g.Nodes, func(member *catalog.Node) int {
+			if member.State == catalog.NodeUp || member.State == catalog.NodeRemoved {
+				return 0
+			}
+			return 1
+		})
+	})
+	addGauge("retired_journal_bytes", "Decoded bytes of the cluster's retired journals that await reclaim.", func(g *catalog.Generation) int64 {
+		return sumOver(g.Retired, func(retired *catalog.Retirement) int {
+			if retired.Journal == nil {
+				return 0
+			}
+			return int(retired.Journal.SumSeals().DecodedSize)
+		})
+	})
+}
+
+func sumOver[T any](items []T, getValue func(T) int) (sum int64) {
+	for _, item := range items {
+		sum += int64(getValue(item))
+	}
+	return sum
+}

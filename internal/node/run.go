@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+// DefaultMemoryBytes is the memory budget of a node whose Config sets none.
+const DefaultMemoryBytes = 2 << 30
+
+// Run serves a node on this machine's disk and network, and tunes the process for it. Each of options can replace
+// parts of the environment.
+func Run(ctx context.Context, config Config, options ...func(*Environment)) error {
+	files, err := vfs.NewOS(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(config.DataDirectory, "lock"))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return err
+	} else if !isLocked {
+		return fmt.Errorf("data directory %s is in use by another process", config.DataDirectory)
+	}
+	defer lock.Close()
+	environment := Environment{
+		FS: files, PeerNetwork: rpc.TCP{}, ClientNetwork: rpc.TCP{}, Now: time.Now,
+		CoreCount: runtime.GOMAXPROCS(0), MemoryBytes: DefaultMemoryBytes,
+	}
+	// Scans and builds use at most CoreCount processors. The extra one keeps polling the network for appends.
+	runtime.GOMAXPROCS(environment.CoreCount + 1)
+	debug.SetMemoryLimit(environment.MemoryBytes)
+	for _, option := range options {
+		option(&environment)
+	}
+	return Serve(ctx, config, environment)
+}

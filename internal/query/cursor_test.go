@@ -1,0 +1,102 @@
+package query
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+var (
+	testKey    = []byte("key")
+	testCursor = cursor{
+		Query:           Query{"a OR b", []row.GroupID{1, 300}, math.MinInt64, math.MaxInt64, true, true},
+		Snapshot:        catalog.Snapshot{LastShard: 90, Frontiers: []row.Position{{Shard: 3, Offset: 7}, {Shard: 90}}},
+		FirstGeneration: 5, NewestGeneration: 9,
+		Remaining: row.Range{Low: row.Key{Time: -4}, High: row.Key{Time: 8, Node: 2, Sequence: row.Sequence{High: math.MaxUint64, Low: 1}, Index: 6}},
+		Gaps:      []Gap{{1, catalog.Gap{MinTime: -1, MaxTime: 2, Source: "part 1-0", Cause: "missing"}}},
+	}
+)
+
+func TestCursorRoundTrips(t *testing.T) {
+	if actual, err := decodeCursor(testCursor.encode(testKey), testKey); err != nil || !reflect.DeepEqual(actual, testCursor) {
+		t.Errorf("decoded cursor is %+v (error %v), expected %+v", actual, err, testCursor)
+	}
+}
+
+func TestAlteredCursorsAreInvalid(t *testing.T) {
+	encoded := testCursor.encode(testKey)
+	altered := []string{testCursor.encode([]byte("another cluster's key"))}
+	for index := range encoded {
+		altered = append(altered, encoded[:index], encoded[:index]+string(encoded[index]^1)+encoded[index+1:])
+	}
+	for _, text := range altered {
+		if _, err := decodeCursor(text, testKey); failure.GetCode(err) != failure.InvalidRequest {
+			t.Errorf("cursor %q: error is %v, expected invalid_request", text, err)
+		}
+	}
+}
+
+func TestGapsBeyondTheLimitMerge(t *testing.T) {
+	c := cursor{Query: Query{End: 1000}}
+	for index := range int64(200) {
+		c.addGap(Gap{Gap: catalog.Gap{MinTime: index, MaxTime: index, Source: fmt.Sprint(index)}})
+	}
+	expected := Gap{Gap: catalog.Gap{MinTime: maxListedGaps, MaxTime: 199, Source: mergedGapSource}}
+	if len(c.Gaps) != maxListedGaps+1 || c.Gaps[maxListedGaps] != expected {
+		t.Errorf("gaps are %+v, expected %d and then %+v", c.Gaps, maxListedGaps, expected)
+	}
+}
+
+// FuzzDecodeCursor signs its input, so that it reaches the parser behind the tag.
+func FuzzDecodeCursor(f *testing.F) {
+	seed, _ := cursorEncoding.DecodeString(testCursor.encode(testKey))
+	f.Add(seed[:len(seed)-cursorTagSize])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeCursor(cursorEncoding.EncodeToString(slices.Concat(data, computeTag(testKey, data))), testKey)
+		if err != nil {
+			return
+		}
+		if again, err := decodeCursor(decoded.encode(testKey), testKey); err != nil || !reflect.DeepEqual(again, decoded) {
+			t.Errorf("cursor %+v became %+v (error %v)", decoded, again, err)
+		}
+	})
+}
+
+func FuzzMatchList(f *testing.F) {
+	seed, _ := matchList{{Key: testCursor.Remaining.High, Source: 3}, {Position: row.Position{Shard: 1, Offset: 2}}}.MarshalBinary()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded, again matchList
+		if decoded.UnmarshalBinary(data) != nil {
+			return
+		}
+		encoded, _ := decoded.MarshalBinary()
+		if err := again.UnmarshalBinary(encoded); err != nil || !slices.Equal(again, decoded) {
+			t.Errorf("matches %+v became %+v (error %v)", decoded, again, err)
+		}
+	})
+}
+
+func TestMergeCountsCopiesOnceAndRefusesARepeatedPosition(t *testing.T) {
+	merge := func(secondShard row.ShardID) ([]hit, error) {
+		var replies []reply[*scanResponse]
+		for _, shard := range []row.ShardID{1, secondShard} {
+			matches := []segment.Match{{Key: row.Key{Time: 5}, Position: row.Position{Shard: shard}}}
+			replies = append(replies, reply[*scanResponse]{[]*source{{}}, &scanResponse{Matches: matches}})
+		}
+		return mergeMatches(replies, row.FullRange(), false, nil, 10)
+	}
+	if hits, err := merge(2); err != nil || len(hits) != 1 {
+		t.Errorf("copies at two positions give %d hits (error %v), expected 1", len(hits), err)
+	}
+	if _, err := merge(1); failure.GetCode(err) != failure.Corrupt {
+		t.Errorf("one position from two sources gives the error %v, expected an internal error", err)
+	}
+}

@@ -1,0 +1,255 @@
+// Package query answers pages. Any node coordinates: it pins a generation, scans keys at the replicas, merges them,
+// and fetches only the rows that reach the page.
+package query
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+// Limits on a page.
+const (
+	DefaultLimit = 1000
+	MaxLimit     = 10_000
+	// MaxPageBytes ends a page early. The page still holds the row that crosses the limit.
+	MaxPageBytes = 16 << 20
+
+	// pageBudget is the time after which a scan returns a short page with its progress.
+	pageBudget  = 800 * time.Millisecond
+	pageTimeout = 30 * time.Second
+	// catalogTimeout bounds a wait for the catalog leader, and frontierTimeout one for a quorum of each shard.
+	catalogTimeout  = 5 * time.Second
+	frontierTimeout = 5 * time.Second
+)
+
+// Query selects rows. Start and End bound the time, in Unix nanoseconds, as [Start, End).
+type Query struct {
+	Filter string
+	// Groups is empty to select all groups.
+	Groups          []row.GroupID
+	Start, End      int64
+	Descending      bool
+	AllowIncomplete bool
+}
+
+// Page is one answer.
+type Page struct {
+	// Rows holds one JSON object per row.
+	Rows [][]byte
+	// NextCursor is empty if the query has ended.
+	NextCursor string
+	// Generation is the one that the query pinned at its start.
+	Generation uint64
+	Gaps       []Gap
+	Coverage   Coverage
+	Stats      segment.Stats
+}
+
+// Gap names a source whose rows with times in [MinTime, MaxTime] may be absent from the answer.
+type Gap struct {
+	Group row.GroupID
+	catalog.Gap
+}
+
+// Coverage describes what one page read.
+type Coverage struct {
+	// Range is the stretch of keys that the page covers completely.
+	Range row.Range
+	// ScannedTo is the time at the end of Range that the scan moves towards.
+	ScannedTo int64
+	Floor     int64
+	Groups    []row.GroupID
+	// Sources lists the scanned sources. IsTruncated is set if there were too many to list.
+	Sources     []SourceCoverage
+	IsTruncated bool
+}
+
+// SourceCoverage names a scanned source and the bounds of its rows.
+type SourceCoverage struct {
+	Group            row.GroupID
+	Kind, Name       string
+	MinTime, MaxTime int64
+}
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	Member   *control.Member
+	Journals *journal.Client
+	Self     row.NodeID
+	// CoreCount scales the number of pages that run at once.
+	CoreCount int
+}
+
+// Engine coordinates queries on one node.
+type Engine struct {
+	Config
+	admission *admission
+	filters   *filterCache
+	// unresponsive maps the ID of a node that failed a call to the time of that failure.
+	unresponsive sync.Map
+}
+
+// NewEngine returns a coordinator.
+func NewEngine(config Config) *Engine {
+	return &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache()}
+}
+
+// Start takes a snapshot and returns its first page.
+func (e *Engine) Start(ctx context.Context, query Query, limit int) (*Page, error) {
+	return runQuery(ctx, e, query, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
+}
+
+// Continue returns the page that starts at a cursor.
+func (e *Engine) Continue(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
+	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
+}
+
+// execution is one attempt to read a snapshot from the sources of one generation.
+type execution struct {
+	*Engine
+	cursor     cursor
+	generation *catalog.Generation
+	class      schedule.Class
+	deadline   time.Time
+	// floor is the newest retention floor that the node knows. It is at least that of generation.
+	floor int64
+	// skipped holds the names of the unreadable sources that this page reports as gaps.
+	skipped map[string]bool
+}
+
+func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {
+	if err := e.validateQuery(&query); err != nil {
+		return nil, err
+	}
+	release, err := e.admission.admitQuery(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	run := execution{Engine: e, class: schedule.NewQuery, deadline: time.Now().Add(pageBudget)}
+	if err := run.takeSnapshot(ctx, query); err != nil {
+		return nil, err
+	}
+	return readWithRetries(ctx, run, read)
+}
+
+func runCursor[T any](ctx context.Context, e *Engine, encodedCursor string, read func(context.Context, *execution) (*T, error)) (*T, error) {
+	decoded, err := decodeCursor(encodedCursor, e.Member.Current().Settings.CursorKey)
+	if err != nil {
+		return nil, err
+	}
+	release, err := e.admission.admitContinuation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	run := execution{Engine: e, cursor: decoded, class: schedule.Continuation, deadline: time.Now().Add(pageBudget)}
+	if run.generation = e.Member.Pins.GetPinned(decoded.NewestGeneration); run.generation == nil {
+		catalogCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
+		defer cancel()
+		if _, err := e.Member.CatchUp(catalogCtx, decoded.NewestGeneration); err != nil {
+			return nil, err
+		}
+		run.generation = e.Member.Pins.PinCurrent()
+	}
+	return readWithRetries(ctx, run, read)
+}
+
+// readWithRetries restarts a read on the latest generation when sources fail, since they can have been reclaimed
+// or moved. A source that fails although the latest generation names it is an error or, if allowed, a gap.
+func readWithRetries[T any](ctx context.Context, run execution, read func(context.Context, *execution) (*T, error)) (*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	run.skipped = map[string]bool{}
+	for hasRetried := false; ; hasRetried = true {
+		run.cursor.NewestGeneration = run.generation.Number
+		if err := run.applyCatalogLimits(); err != nil {
+			return nil, err
+		}
+		attempt := run
+		result, err := read(ctx, &attempt)
+		unreadable, ok := errors.AsType[*unreadableError](err)
+		if !ok || ctx.Err() != nil {
+			return result, err
+		}
+		catalogCtx, cancelRead := context.WithTimeout(ctx, catalogTimeout)
+		_, _ = run.Member.ReadLatest(catalogCtx) // Without a leader, the newest known generation is the best available.
+		cancelRead()
+		run.generation = run.Member.Pins.PinCurrent()
+		for _, failed := range unreadable.sources {
+			if !hasRetried || !failed.isServing(run.generation) {
+				continue
+			}
+			if !run.cursor.Query.AllowIncomplete {
+				return nil, err
+			}
+			run.skipped[failed.getName()] = true
+			run.cursor.addGap(Gap{failed.Group, catalog.Gap{MinTime: failed.minTime, MaxTime: failed.maxTime, Source: failed.getName(), Cause: failed.cause.Error()}})
+		}
+	}
+}
+
+// applyCatalogLimits takes the retention floor and the recorded gaps from the newest known generation, so that an
+// old pin hides neither.
+func (x *execution) applyCatalogLimits() error {
+	newest := x.Member.Current()
+	x.floor = newest.Floor
+	if x.isFirstPage() {
+		x.cursor.Remaining = clampRange(x.cursor.Remaining, x.floor)
+		x.cursor.Query.Start = max(x.cursor.Query.Start, x.floor)
+	}
+	queried := clampRange(row.NewTimeRange(x.cursor.Query.Start, x.cursor.Query.End), x.floor)
+	for _, group := range x.getGroups() {
+		for _, gap := range newest.Groups[group].Gaps {
+			if !queried.IsEmpty() && queried.OverlapsTimes(gap.MinTime, gap.MaxTime) {
+				if err := x.reportGap(Gap{group, gap}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// reportGap adds a gap to the answer, or returns the error of a query that allows none.
+func (x *execution) reportGap(gap Gap) error {
+	if !x.cursor.Query.AllowIncomplete {
+		return failure.Errorf(failure.Unavailable, "rows of group %d may be missing from %s: %s; set allow_incomplete to read the rest",
+			gap.Group, gap.Source, gap.Cause)
+	}
+	x.cursor.addGap(gap)
+	return nil
+}
+
+func (x *execution) isFirstPage() bool { return x.class == schedule.NewQuery }
+
+func (x *execution) getGroups() []row.GroupID {
+	if len(x.cursor.Query.Groups) > 0 {
+		return x.cursor.Query.Groups
+	}
+	groups := make([]row.GroupID, len(x.generation.Groups))
+	for index := range groups {
+		groups[index] = row.GroupID(index)
+	}
+	return groups
+}
+
+// clampRange removes the keys whose time is below minTime.
+func clampRange(keys row.Range, minTime int64) row.Range {
+	if keys.Low.Time < minTime {
+		keys.Low = row.Key{Time: minTime}
+	}
+	return keys
+}

@@ -1,0 +1,72 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tovana/tollway/internal/failure"
+)
+
+// fetchRows returns the JSON of a non-empty prefix of hits: all of them, unless they exceed MaxPageBytes.
+func (x *execution) fetchRows(ctx context.Context, hits []hit) ([][]byte, error) {
+	rows := make([][]byte, 0, len(hits))
+	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
+		pending := hits[len(rows):]
+		fetched, err := x.fetchBySource(ctx, pending, MaxPageBytes-byteCount)
+		if err != nil {
+			return nil, err
+		}
+		if len(fetched[pending[0].source]) == 0 {
+			return nil, failure.Errorf(failure.Corrupt, "internal error: %s returned no row for a key that it matched", pending[0].source.getName())
+		}
+		for _, next := range pending {
+			queue := fetched[next.source]
+			if len(queue) == 0 || byteCount >= MaxPageBytes {
+				break
+			}
+			rows, fetched[next.source] = append(rows, queue[0]), queue[1:]
+			byteCount += len(queue[0])
+		}
+	}
+	return rows, nil
+}
+
+// fetchBySource returns, for each source, the rows of a prefix of its hits. Each node gets a share of maxBytes.
+func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int) (map[*source][][]byte, error) {
+	var sources []*source
+	keys := map[*source]keyList{}
+	for start, end := 0, 0; start < len(hits); start = end {
+		current := hits[start].source
+		list := keys[current]
+		if list == nil {
+			sources = append(sources, current)
+		}
+		for ; end < len(hits) && hits[end].source == current; end++ {
+			list = append(list, hits[end].key)
+		}
+		keys[current] = list
+	}
+	replies, err := dispatch(ctx, x, sources, func(ctx context.Context, address string, sources []*source) (*fetchResponse, error) {
+		request, keyCount := &fetchRequest{Sources: getNames(sources), Class: x.class}, 0
+		for _, requested := range sources {
+			request.Keys = append(request.Keys, keys[requested])
+			keyCount += len(keys[requested])
+		}
+		request.MaxBytes = maxBytes * keyCount / len(hits)
+		return fetchMethod.Call(ctx, x.Endpoint, address, request)
+	})
+	fetched := make(map[*source][][]byte, len(sources))
+	for _, received := range replies {
+		data := received.response.Rows
+		for index, lengths := range received.response.Lengths {
+			rows := make([][]byte, len(lengths))
+			for rowIndex, length := range lengths {
+				rows[rowIndex], data = slices.Clip(data[:length]), data[length:]
+			}
+			if owner := received.sources[index]; owner != nil {
+				fetched[owner] = rows
+			}
+		}
+	}
+	return fetched, err
+}

@@ -1,0 +1,145 @@
+package query
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+var (
+	scanMethod  = rpc.Method[scanRequest, scanResponse]{Name: "query.scan", Class: rpc.ClassQuery}
+	fetchMethod = rpc.Method[fetchRequest, fetchResponse]{Name: "query.fetch", Class: rpc.ClassQuery}
+	probeMethod = rpc.Method[struct{}, struct{}]{Name: "query.probe", Class: rpc.ClassQuery}
+)
+
+// sourceName names a part, or the first Length batches of Shard if Info is nil. It holds all that a replica
+// needs, so the replica's own generation does not matter.
+type sourceName struct {
+	_      struct{} `cbor:",toarray"`
+	Group  row.GroupID
+	Part   catalog.PartID
+	Info   *catalog.PartInfo
+	Shard  row.ShardID
+	Length uint32
+}
+
+// sourceFailures maps the index of each source that a replica could not read to the cause.
+type sourceFailures map[int]string
+
+// selection is the part of a request that says which rows to find.
+type selection struct {
+	Sources  []sourceName
+	Filter   string
+	Snapshot catalog.Snapshot
+	Range    row.Range
+	Class    schedule.Class
+}
+
+type scanRequest struct {
+	Selection  selection
+	Descending bool
+	Limit      int
+	Budget     time.Duration
+}
+
+// scanResponse holds the result over all sources that are not in Failures.
+type scanResponse struct {
+	Matches   matchList
+	Remaining row.Range
+	Stats     segment.Stats
+	Failures  sourceFailures
+}
+
+type fetchRequest struct {
+	Sources []sourceName
+	// Keys holds the keys to fetch from each source, in page order.
+	Keys  []keyList
+	Class schedule.Class
+	// MaxBytes bounds the response. The first source always yields a row.
+	MaxBytes int
+}
+
+// fetchResponse holds the JSON of a prefix of each source's keys.
+type fetchResponse struct {
+	Rows []byte
+	// Lengths holds, for each source, the length of each of its rows in Rows.
+	Lengths  [][]uint32
+	Failures sourceFailures
+}
+
+var errMalformedList = errors.New("list of keys is malformed")
+
+// keyList and matchList have a compact encoding, because a message holds thousands of their elements.
+type (
+	keyList   []row.Key
+	matchList []segment.Match
+)
+
+func (l keyList) MarshalBinary() ([]byte, error) {
+	data, previousTime := make([]byte, 0, 16*len(l)), int64(0)
+	for _, key := range l {
+		data, previousTime = appendKey(data, key, previousTime), key.Time
+	}
+	return data, nil
+}
+
+func (l *keyList) UnmarshalBinary(data []byte) error {
+	*l = make(keyList, 0, len(data)/12)
+	return readList(data, func(_ *row.Reader, key row.Key) { *l = append(*l, key) })
+}
+
+func (l matchList) MarshalBinary() ([]byte, error) {
+	data, previousTime := make([]byte, 0, 24*len(l)), int64(0)
+	for _, match := range l {
+		data, previousTime = appendKey(data, match.Key, previousTime), match.Key.Time
+		data = appendUvarints(data, uint64(match.Position.Shard), uint64(match.Position.Offset), uint64(match.Source))
+	}
+	return data, nil
+}
+
+func (l *matchList) UnmarshalBinary(data []byte) error {
+	*l = make(matchList, 0, len(data)/16)
+	return readList(data, func(reader *row.Reader, key row.Key) {
+		position := row.Position{Shard: row.ShardID(reader.ReadUvarint()), Offset: uint32(reader.ReadUvarint())}
+		*l = append(*l, segment.Match{Key: key, Position: position, Source: int(reader.ReadUvarint())})
+	})
+}
+
+// readList reads elements that each start with a key.
+func readList(data []byte, readElement func(*row.Reader, row.Key)) error {
+	reader := &row.Reader{Rest: data}
+	for key := (row.Key{}); len(reader.Rest) > 0; {
+		key = readKey(reader, key.Time)
+		readElement(reader, key)
+	}
+	if reader.Failed {
+		return errMalformedList
+	}
+	return nil
+}
+
+func appendKey(dst []byte, key row.Key, baseTime int64) []byte {
+	return appendUvarints(binary.AppendVarint(dst, key.Time-baseTime), key.Sequence.High, key.Sequence.Low, uint64(key.Node), uint64(key.Index))
+}
+
+func readKey(reader *row.Reader, baseTime int64) row.Key {
+	return row.Key{
+		Time:     baseTime + reader.ReadVarint(),
+		Sequence: row.Sequence{High: reader.ReadUvarint(), Low: reader.ReadUvarint()},
+		Node:     row.NodeID(reader.ReadUvarint()),
+		Index:    uint32(reader.ReadUvarint()),
+	}
+}
+
+func appendUvarints(dst []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		dst = binary.AppendUvarint(dst, number)
+	}
+	return dst
+}

@@ -1,0 +1,200 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+const (
+	// roundGrowth is the factor by which a round that leaves the page unfilled widens the next one.
+	roundGrowth        = 8
+	minScanBudget      = 50 * time.Millisecond
+	maxCoverageSources = 100
+)
+
+// hit is a matching key and a source that holds its row.
+type hit struct {
+	key    row.Key
+	source *source
+}
+
+// readPage scans rounds until it has limit keys, the range ends or the budget is spent, and then fetches the rows.
+func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
+	descending, start := x.cursor.Query.Descending, x.cursor.Remaining
+	isPastFloor := !start.IsEmpty() && start.Low.Time < x.floor
+	if isPastFloor && !descending {
+		return nil, x.newGoneError()
+	}
+	page := &Page{Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
+	covered := map[sourceName]bool{}
+	var hits []hit
+	remaining := clampRange(start, x.floor)
+	for rowBudget := uint64(limit); !remaining.IsEmpty() && len(hits) < limit; {
+		planned, err := x.planRound(remaining, rowBudget)
+		if err != nil {
+			return nil, err
+		}
+		// The key after the last row tells whether the query has ended, and where the next page starts.
+		var scanned row.Range
+		if hits, scanned, err = x.scanRound(ctx, planned, hits, limit+1, &page.Stats); err != nil {
+			return nil, err
+		}
+		remaining = skipRange(remaining, scanned, descending)
+		rowBudget = min(1<<56, roundGrowth*max(rowBudget, uint64(page.Stats.RowsScanned), page.Coverage.addSources(planned.sources, covered)))
+		if time.Now().After(x.deadline) {
+			break
+		}
+	}
+	if isPastFloor {
+		if remaining.IsEmpty() && len(hits) < limit {
+			return nil, x.newGoneError()
+		}
+		remaining.Low = start.Low
+	}
+	var err error
+	if page.Rows, err = x.fetchRows(ctx, hits[:min(len(hits), limit)]); err != nil {
+		return nil, err
+	}
+	if len(page.Rows) < len(hits) {
+		remaining = resumeAt(start, hits[len(page.Rows)].key, descending)
+	}
+	page.Coverage.Range = x.getCoveredRange(start, remaining)
+	if page.Coverage.ScannedTo = page.Coverage.Range.High.Time; descending {
+		page.Coverage.ScannedTo = page.Coverage.Range.Low.Time
+	}
+	page.Gaps, x.cursor.Remaining = x.cursor.Gaps, remaining
+	if !remaining.IsEmpty() {
+		page.NextCursor = x.cursor.encode(x.generation.Settings.CursorKey)
+	}
+	return page, nil
+}
+
+func (x *execution) newGoneError() error {
+	return failure.Errorf(failure.Gone, "the cursor needs rows from %s, but retention has passed them; the floor is %s",
+		row.AppendTime(nil, x.cursor.Remaining.Low.Time), row.AppendTime(nil, x.floor))
+}
+
+// scanRound appends the round's distinct keys to hits until it has limit, and returns the stretch that it covered.
+func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, limit int, stats *segment.Stats) ([]hit, row.Range, error) {
+	descending, missingCount := x.cursor.Query.Descending, limit-len(hits)
+	replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
+		return scanMethod.Call(ctx, x.Endpoint, address, &scanRequest{
+			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget),
+		})
+	})
+	if err != nil {
+		return nil, row.Range{}, err
+	}
+	// Only the stretch that every replica finished is complete.
+	scanned := planned.keys
+	for _, received := range replies {
+		stats.Add(received.response.Stats)
+		switch rest := received.response.Remaining; {
+		case rest.IsEmpty():
+		case descending && rest.High.Compare(scanned.Low) > 0:
+			scanned.Low = rest.High
+		case !descending && rest.Low.Compare(scanned.High) < 0:
+			scanned.High = rest.Low
+		}
+	}
+	hits, err = mergeMatches(replies, scanned, descending, hits, limit)
+	return hits, scanned, err
+}
+
+func (x *execution) newSelection(sources []*source, keys row.Range) selection {
+	return selection{getNames(sources), x.cursor.Query.Filter, x.cursor.Snapshot, keys, x.class}
+}
+
+// mergeMatches counts the copies of a row, which have one key and different positions, once.
+func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending bool, hits []hit, limit int) ([]hit, error) {
+	type stream struct {
+		matches []segment.Match
+		sources []*source
+	}
+	var streams []stream
+	for _, received := range replies {
+		if len(received.response.Matches) > 0 {
+			streams = append(streams, stream{received.response.Matches, received.sources})
+		}
+	}
+	var positions []row.Position
+	for len(streams) > 0 {
+		next := 0
+		for index := 1; index < len(streams); index++ {
+			if (streams[index].matches[0].Key.Compare(streams[next].matches[0].Key) > 0) == descending {
+				next = index
+			}
+		}
+		match := streams[next].matches[0]
+		owner := streams[next].sources[match.Source]
+		if streams[next].matches = streams[next].matches[1:]; len(streams[next].matches) == 0 {
+			streams = slices.Delete(streams, next, next+1)
+		}
+		switch isCopy := len(hits) > 0 && hits[len(hits)-1].key == match.Key; {
+		case owner == nil: // A hedged request answered for this source first.
+		case isCopy && slices.Contains(positions, match.Position):
+			return nil, failure.Errorf(failure.Corrupt, "internal error: position %+v is served twice, also by %s", match.Position, owner.getName())
+		case isCopy:
+			positions = append(positions, match.Position)
+		case len(hits) == limit || !scanned.Contains(match.Key):
+			return hits, nil
+		default:
+			hits, positions = append(hits, hit{match.Key, owner}), append(positions[:0], match.Position)
+		}
+	}
+	return hits, nil
+}
+
+// skipRange removes scanned, which starts at the scan position, from remaining.
+func skipRange(remaining, scanned row.Range, descending bool) row.Range {
+	if descending {
+		return row.Range{Low: remaining.Low, High: scanned.Low}
+	}
+	return row.Range{Low: scanned.High, High: remaining.High}
+}
+
+// resumeAt returns the part of keys that a scan visits from key on.
+func resumeAt(keys row.Range, key row.Key, descending bool) row.Range {
+	if descending {
+		return row.Range{Low: keys.Low, High: key.Successor()}
+	}
+	return row.Range{Low: key, High: keys.High}
+}
+
+// getCoveredRange returns the stretch between two scan positions, extended over the part of the query's range that
+// precedes the snapshot's oldest row.
+func (x *execution) getCoveredRange(before, after row.Range) row.Range {
+	covered := row.Range{Low: row.Key{Time: x.cursor.Query.Start}, High: before.High}
+	descending := x.cursor.Query.Descending
+	if !descending && !x.isFirstPage() {
+		covered.Low = before.Low
+	}
+	switch {
+	case after.IsEmpty():
+	case descending:
+		covered.Low = after.High
+	default:
+		covered.High = after.Low
+	}
+	return covered
+}
+
+// addSources lists the sources that are not yet in covered, and returns their number of rows.
+func (c *Coverage) addSources(sources []*source, covered map[sourceName]bool) (rowCount uint64) {
+	for _, scanned := range sources {
+		if covered[scanned.sourceName] {
+			continue
+		}
+		rowCount += scanned.rowCount
+		if c.IsTruncated = len(c.Sources) == maxCoverageSources; !c.IsTruncated {
+			covered[scanned.sourceName] = true
+			c.Sources = append(c.Sources, SourceCoverage{scanned.Group, scanned.getKind(), scanned.getName(), scanned.minTime, scanned.maxTime})
+		}
+	}
+	return rowCount
+}

@@ -1,0 +1,169 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// expectedRowBytes sizes the buffer of a fetch.
+const expectedRowBytes = 768
+
+// replica answers coordinators' scans and fetches from the node's own files.
+type replica struct {
+	store    *store.Store
+	filters  *filterCache
+	indexes  *indexCache
+	encoders sync.Pool
+}
+
+// ServeReplica registers the handlers of scans and fetches. The returned function evicts journal indexes, to keep
+// them within indexBudget bytes, until its context ends.
+func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Context)) {
+	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget)}
+	r.encoders.New = func() any { return &row.JSONEncoder{} }
+	scanMethod.Handle(files.Endpoint, r.handleScan)
+	fetchMethod.Handle(files.Endpoint, r.handleFetch)
+	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	return r.indexes.evictContinuously
+}
+
+// session holds the pool slot and the open files of one request.
+type session struct {
+	*replica
+	task     *schedule.Task
+	names    []sourceName
+	handles  []*store.Handle
+	failures sourceFailures
+}
+
+func (r *replica) startSession(ctx context.Context, class schedule.Class, names []sourceName) (*session, error) {
+	task, err := r.store.Pool.Start(ctx, class)
+	return &session{replica: r, task: task, names: names, failures: sourceFailures{}}, err
+}
+
+func (s *session) close() {
+	s.task.Finish()
+	for _, handle := range s.handles {
+		handle.Release()
+	}
+}
+
+// open returns the source with that index, or records its failure and returns nil.
+func (s *session) open(ctx context.Context, index int) (opened segment.Source) {
+	name := s.names[index]
+	var err error
+	if name.Info == nil {
+		opened, err = s.indexes.getPrefix(ctx, s.task, name.Shard, name.Length)
+	} else {
+		var handle *store.Handle
+		if handle, err = s.store.Acquire(name.Part, *name.Info); err == nil {
+			s.handles, opened = append(s.handles, handle), handle.Part
+		}
+	}
+	s.task.Yield()
+	if err != nil {
+		s.failures[index] = err.Error()
+		return nil
+	}
+	return opened
+}
+
+func (s *session) recordFailure(index int, err error) {
+	s.failures[index] = err.Error()
+	if name := s.names[index]; name.Info != nil {
+		s.store.ReportError(name.Part, err)
+	}
+}
+
+// readAll calls read with every source that opens, and again without each source that read reports as failed.
+// indexes maps the positions in sources to those in the request.
+func (s *session) readAll(ctx context.Context, read func(sources []segment.Source, indexes []int) error) error {
+	var sources []segment.Source
+	var indexes []int
+	for index := range s.names {
+		if opened := s.open(ctx, index); opened != nil {
+			sources, indexes = append(sources, opened), append(indexes, index)
+		}
+	}
+	for ctx.Err() == nil {
+		err := read(sources, indexes)
+		failed, ok := errors.AsType[*segment.SourceError](err)
+		if !ok {
+			return err
+		}
+		s.recordFailure(indexes[failed.Index], failed.Err)
+		sources, indexes = slices.Delete(sources, failed.Index, failed.Index+1), slices.Delete(indexes, failed.Index, failed.Index+1)
+	}
+	return ctx.Err()
+}
+
+func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
+	selected, deadline := &request.Selection, time.Now().Add(request.Budget)
+	expression, err := r.filters.parse(selected.Filter)
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.startSession(ctx, selected.Class, selected.Sources)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	var result segment.ScanResult
+	err = s.readAll(ctx, func(sources []segment.Source, indexes []int) (err error) {
+		result, err = segment.Scan(sources, segment.ScanRequest{
+			Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending,
+			Limit: request.Limit, Deadline: deadline, Yield: s.task.Yield,
+		})
+		for index := range result.Matches {
+			result.Matches[index].Source = indexes[result.Matches[index].Source]
+		}
+		return err
+	})
+	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures}, err
+}
+
+func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, error) {
+	s, err := r.startSession(ctx, request.Class, request.Sources)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	encoder := r.encoders.Get().(*row.JSONEncoder)
+	defer r.encoders.Put(encoder)
+	keyCount := 0
+	for _, keys := range request.Keys {
+		keyCount += len(keys)
+	}
+	response := &fetchResponse{make([]byte, 0, keyCount*expectedRowBytes), make([][]uint32, len(request.Sources)), s.failures}
+	for index, name := range request.Sources {
+		if len(response.Rows) > request.MaxBytes {
+			break
+		}
+		opened := s.open(ctx, index)
+		if opened == nil {
+			continue
+		}
+		lengths := make([]uint32, 0, len(request.Keys[index]))
+		err := segment.Fetch(opened, request.Keys[index], func(fetched row.Row) bool {
+			start := len(response.Rows)
+			response.Rows = encoder.Append(response.Rows, name.Group, fetched)
+			lengths = append(lengths, uint32(len(response.Rows)-start))
+			if len(lengths)%64 == 0 {
+				s.task.Yield()
+			}
+			return len(response.Rows) <= request.MaxBytes
+		})
+		if response.Lengths[index] = lengths; err != nil {
+			s.recordFailure(index, err)
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,82 @@
+package schedule
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func mustStart(t *testing.T, pool *Pool, class Class) *Task {
+	t.Helper()
+	task, err := pool.Start(t.Context(), class)
+	if err != nil {
+		t.Error(err)
+	}
+	return task
+}
+
+func TestPoolGrantsSlotsByDeadline(t *testing.T) {
+	for _, test := range []struct {
+		arrivalInterval time.Duration
+		expected        []Class
+	}{
+		{0, []Class{Continuation, Build, NewQuery}},
+		{time.Second, []Class{NewQuery, Build, Continuation}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(1)
+			holder := mustStart(t, pool, Build)
+			var order []Class
+			var tasks sync.WaitGroup
+			for _, class := range []Class{NewQuery, Build, Continuation} {
+				tasks.Go(func() {
+					defer mustStart(t, pool, class).Finish()
+					order = append(order, class)
+				})
+				synctest.Wait()
+				time.Sleep(test.arrivalInterval)
+			}
+			holder.Finish()
+			tasks.Wait()
+			if !slices.Equal(order, test.expected) {
+				t.Errorf("order is %v, expected %v", order, test.expected)
+			}
+		})
+	}
+}
+
+func TestYieldLetsAContinuationPassALongScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, hasRun := NewPool(1), false
+		scan := mustStart(t, pool, NewQuery)
+		go func() {
+			defer mustStart(t, pool, Continuation).Finish()
+			hasRun = true
+		}()
+		time.Sleep(2 * timeSlice)
+		scan.Yield()
+		if !hasRun {
+			t.Error("the continuation did not run during Yield")
+		}
+		scan.Finish()
+	})
+}
+
+func TestCancelledStartKeepsNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1)
+		holder := mustStart(t, pool, Build)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := pool.Start(ctx, NewQuery); err == nil {
+			t.Error("Start succeeded on a full pool")
+		}
+		holder.Finish()
+		if pool.freeSlots != 1 || len(pool.waiting) != 0 {
+			t.Errorf("pool has %d free slots and %d waiters, expected 1 and 0", pool.freeSlots, len(pool.waiting))
+		}
+	})
+}

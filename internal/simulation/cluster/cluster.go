@@ -1,0 +1,201 @@
+// Package cluster runs whole nodes in one process, over an in-memory network and disks that can crash. It works
+// inside testing/synctest bubbles and under the deterministic runner.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/node"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc/memnet"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/vfs/memfs"
+)
+
+const (
+	clientHost        = "client"
+	readyPollInterval = 50 * time.Millisecond
+)
+
+// Options configures a cluster.
+type Options struct {
+	NodeCount int
+	Seed      uint64
+	// Config is the template of each node's configuration. The cluster sets its ID, addresses and seeds.
+	Config node.Config
+}
+
+// NewOptions returns the product's default durations for a small number of groups, with no log output.
+func NewOptions(nodeCount int) Options {
+	return Options{NodeCount: nodeCount, Config: node.Config{
+		GroupCount: 2, SealInterval: 20 * time.Second, Retention: 336 * time.Hour,
+		JournalRetention: 30 * time.Second, PinTimeout: 30 * time.Second, Logger: slog.New(slog.DiscardHandler),
+	}}
+}
+
+// Cluster is a set of nodes. One goroutine starts and stops them.
+type Cluster struct {
+	Network *memnet.Network
+	Nodes   []*Node
+	// HTTPClient reaches the nodes from a host of its own.
+	HTTPClient *http.Client
+
+	random     *rand.Rand
+	goroutines sync.WaitGroup
+	mutex      sync.Mutex
+	exitErrors error
+}
+
+// Node is one machine. Disk and Config can be replaced while the node is not running.
+type Node struct {
+	Name   string
+	URL    string
+	Disk   *memfs.FS
+	Config node.Config
+	// ClockOffset is added to the node's wall clock, in nanoseconds.
+	ClockOffset atomic.Int64
+
+	cluster *Cluster
+	process *process
+}
+
+type process struct {
+	cancel    context.CancelFunc
+	exited    chan struct{}
+	isCrashed atomic.Bool
+}
+
+// Start starts every node, without waiting for readiness.
+func Start(options Options) *Cluster {
+	c := &Cluster{Network: memnet.New(options.Seed), random: rand.New(rand.NewPCG(options.Seed, 0))}
+	client := c.Network.Host(clientHost)
+	c.HTTPClient = &http.Client{Transport: &http.Transport{
+		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return client.Dial(ctx, address) },
+		MaxIdleConnsPerHost: 16,
+	}}
+	var peers []string
+	for id := range row.NodeID(options.NodeCount) {
+		name, config := fmt.Sprintf("host-%d", id+1), options.Config
+		config.ID, config.FailureDomain, config.Logger = id+1, name, config.Logger.With("host", name)
+		config.HTTPAddress, config.GRPCAddress, config.PeerAddress = name+":7400", name+":7401", name+":7402"
+		peers = append(peers, config.PeerAddress)
+		c.Nodes = append(c.Nodes, &Node{Name: name, URL: "http://" + config.HTTPAddress, Disk: memfs.New(), Config: config, cluster: c})
+	}
+	for _, member := range c.Nodes {
+		member.Config.Seeds = node.ChooseSeeds(peers)
+		member.Start()
+	}
+	return c
+}
+
+// GetURLs returns the HTTP address of each node.
+func (c *Cluster) GetURLs() (urls []string) {
+	for _, member := range c.Nodes {
+		urls = append(urls, member.URL)
+	}
+	return urls
+}
+
+// WaitReady waits until every running node is ready.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, member := range c.Nodes {
+		for member.IsRunning() && !member.IsReady(ctx) {
+			if !schedule.Sleep(ctx, readyPollInterval) {
+				return fmt.Errorf("%s is not ready: %w", member.Name, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// Close crashes every node, waits for all goroutines, and returns the errors of the nodes that exited by themselves.
+func (c *Cluster) Close() error {
+	for _, member := range c.Nodes {
+		member.Crash()
+	}
+	c.Network.Kill(clientHost)
+	c.HTTPClient.CloseIdleConnections()
+	c.goroutines.Wait()
+	return c.exitErrors
+}
+
+// Start starts a process on the node's disk.
+func (n *Node) Start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &process{cancel: cancel, exited: make(chan struct{})}
+	n.process = started
+	network, config := n.cluster.Network.Host(n.Name), n.Config
+	environment := node.Environment{
+		FS: n.Disk, PeerNetwork: network, ClientNetwork: network, CoreCount: 2, MemoryBytes: 256 << 20,
+		Now: func() time.Time { return time.Now().Add(time.Duration(n.ClockOffset.Load())) },
+	}
+	n.cluster.goroutines.Go(func() {
+		defer close(started.exited)
+		if err := node.Serve(ctx, config, environment); err != nil && !started.isCrashed.Load() {
+			n.cluster.mutex.Lock()
+			defer n.cluster.mutex.Unlock()
+			n.cluster.exitErrors = errors.Join(n.cluster.exitErrors, fmt.Errorf("%s: %w", n.Name, err))
+		}
+	})
+}
+
+// Crash cuts the node's power: its connections reset, and its disk keeps a random share of the unsynced writes.
+func (n *Node) Crash() {
+	if n.process == nil {
+		return
+	}
+	n.process.isCrashed.Store(true)
+	n.cluster.Network.Kill(n.Name)
+	n.Disk = n.Disk.Crash(n.cluster.random)
+	n.process.cancel()
+	n.process = nil
+}
+
+// Stop ends the process as SIGTERM does.
+func (n *Node) Stop() {
+	n.process.cancel()
+	<-n.process.exited
+	n.process = nil
+}
+
+// IsRunning reports whether the node's process was started and has not ended.
+func (n *Node) IsRunning() bool {
+	if n.process == nil {
+		return false
+	}
+	select {
+	case <-n.process.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// IsReady reports whether the node answers /readyz with 200.
+func (n *Node) IsReady(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := n.cluster.HTTPClient.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+// SetIsolated cuts or restores both directions between the node and every other node. Clients still reach it.
+func (n *Node) SetIsolated(isIsolated bool) {
+	for _, other := range n.cluster.Nodes {
+		if other != n {
+			n.cluster.Network.SetBlocked(n.Name, other.Name, isIsolated)
+			n.cluster.Network.SetBlocked(other.Name, n.Name, isIsolated)
+		}
+	}
+}

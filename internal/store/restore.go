@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	restoreStreams = 4
+	// restoreBytesPerSecond is the rate limit of each stream.
+	restoreBytesPerSecond = 32 << 20
+	restoreTimeout        = time.Minute
+)
+
+// getAssignedParts iterates over the parts whose copyset has this node as a member.
+func (s *Store) getAssignedParts(generation *catalog.Generation) iter.Seq2[row.GroupID, *catalog.Part] {
+	return func(yield func(row.GroupID, *catalog.Part) bool) {
+		for group, part := range generation.Parts() {
+			if slices.Contains(generation.Copysets[part.Copyset].Nodes, s.Self.Node) && !yield(group, part) {
+				return
+			}
+		}
+	}
+}
+
+// restoreCopies makes every sealed shard and part that is assigned to this node present and whole.
+func (s *Store) restoreCopies(ctx context.Context) {
+	generation, status := s.Catalog.Current(), s.GetStatus()
+	var streams errgroup.Group
+	streams.SetLimit(restoreStreams)
+	var missingCount atomic.Int64
+	startRestore := func(restore func(context.Context) error) {
+		streams.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+			defer cancel()
+			err := restore(ctx)
+			if err != nil {
+				missingCount.Add(1)
+			}
+			if failure.GetCode(err) == failure.Missing {
+				return nil // Waiting cannot bring back a copy that no node has.
+			}
+			return err
+		})
+	}
+	for shard := range generation.Shards() {
+		if _, isReplica := shard.GetReplica(s.Self.Node); isReplica && shard.Seal != nil && shard.Seal.Length > 0 {
+			startRestore(func(ctx context.Context) error { return s.Journals.Restore(ctx, shard) })
+		}
+	}
+	status.PartBytes = 0
+	for group, part := range s.getAssignedParts(generation) {
+		s.mutex.Lock()
+		file := s.files[part.ID]
+		isPresent := file != nil && !file.isWriting && !file.isDamaged
+		s.mutex.Unlock()
+		if isPresent {
+			status.PartBytes += part.Info.FileSize
+		} else {
+			startRestore(func(ctx context.Context) error { return s.restorePart(ctx, generation, group, part) })
+		}
+	}
+	if err := streams.Wait(); err == nil {
+		status.RestoredGeneration = generation.Number
+	} else if ctx.Err() == nil {
+		s.Logger.Warn("cannot restore a copy yet", "error", err)
+	}
+	freeBytes, err := s.FS.GetFreeBytes()
+	status.MissingCopies, status.IsDiskLow = int(missingCount.Load()), err == nil && freeBytes < lowDiskBytes
+	s.status.Store(&status)
+}
+
+func (s *Store) restorePart(ctx context.Context, generation *catalog.Generation, group row.GroupID, part *catalog.Part) error {
+	content, err := s.ReadPart(ctx, generation, part)
+	if err == nil {
+		if err = s.writePart(part.ID, content); err == nil {
+			s.restoredCopies.Inc()
+			pace(ctx, part.Info.FileSize, restoreBytesPerSecond)
+		}
+	} else if content != nil && failure.GetCode(err) == failure.Missing {
+		s.rebuildMetadata(ctx, generation, group, part)
+	}
+	return err
+}
+
+// rebuildMetadata starts a compaction of one part, whose rows survive but whose bounds and filters do not.
+func (s *Store) rebuildMetadata(ctx context.Context, generation *catalog.Generation, group row.GroupID, part *catalog.Part) {
+	_, owner := generation.Groups[group].FindPart(part.ID)
+	windows := catalog.Windows{Group: group, FirstWindow: owner.FirstWindow, LastWindow: owner.LastWindow}
+	if generation.IsBuilding(windows) {
+		return
+	}
+	nodes := generation.Copysets[part.Copyset].Nodes
+	start := &catalog.StartBuild{Windows: windows, Inputs: []catalog.PartID{part.ID}, Builder: s.Self, Nodes: nodes, RequiredCopies: len(nodes)}
+	if _, err := s.Catalog.Propose(ctx, catalog.Edit{StartBuild: start}); err != nil {
+		s.Logger.Debug("metadata rebuild was not started", "part", part.ID.String(), "error", err)
+	}
+}
+
+// pace sleeps for the time that byteCount takes at the rate, and reports false if ctx ended first.
+func pace(ctx context.Context, byteCount, bytesPerSecond int64) bool {
+	return schedule.Sleep(ctx, time.Duration(float64(byteCount)/float64(bytesPerSecond)*float64(time.Second)))
+}

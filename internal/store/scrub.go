@@ -1,0 +1,112 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+const (
+	scrubInterval = 10 * time.Second
+	// The background scrubber reads slowly; a verification that an operator asked for reads fast.
+	scrubBytesPerSecond  = 4 << 20
+	verifyBytesPerSecond = 512 << 20
+	// scrubOpenCost is the number of bytes that opening one file counts as.
+	scrubOpenCost = 32 << 10
+)
+
+var scrubMethod = rpc.Method[struct{}, ScrubResult]{Name: "store.scrub", Class: rpc.ClassBulk}
+
+// ScrubResult reports one pass over the copies that are assigned to a node.
+type ScrubResult struct {
+	CheckedCopies int
+	CheckedBytes  int64
+	Damaged       []DamagedCopy
+}
+
+// DamagedCopy names a part, or a sealed shard if Shard is not 0, whose copy on one node is missing or corrupt.
+type DamagedCopy struct {
+	Group row.GroupID
+	Shard row.ShardID
+	Part  catalog.PartID
+	Cause string
+}
+
+// VerifyNode makes a node check every byte of its copies now. The node schedules the repair of those it reports.
+func (s *Store) VerifyNode(ctx context.Context, node *catalog.Node) (*ScrubResult, error) {
+	return scrubMethod.Call(ctx, s.Endpoint, node.PeerAddress, &struct{}{})
+}
+
+func (s *Store) scrubContinuously(ctx context.Context) {
+	for schedule.Sleep(ctx, scrubInterval) {
+		s.findRemovedFiles()
+		if _, err := s.scrub(ctx, scrubBytesPerSecond); err != nil {
+			return
+		}
+	}
+}
+
+// findRemovedFiles notices missing parts without waiting for the slow pass to reach them.
+func (s *Store) findRemovedFiles() {
+	generation := s.Catalog.Current()
+	names, err := s.FS.List(partDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	for _, part := range s.getAssignedParts(generation) {
+		if _, ok := slices.BinarySearch(names, path.Base(getPartPath(part.ID))); !ok {
+			s.ReportError(part.ID, failure.Errorf(failure.Missing, "file of part %s was removed", part.ID))
+		}
+	}
+}
+
+func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, error) {
+	generation, result := s.Catalog.Current(), &ScrubResult{}
+	for shard := range generation.Shards() {
+		if _, isReplica := shard.GetReplica(s.Self.Node); !isReplica || shard.Seal == nil {
+			continue
+		}
+		var byteCount int64
+		err := s.Journals.ReadBatches(ctx, shard.ID, 0, shard.Seal.Length, func(_ uint32, batch []byte) error {
+			byteCount += int64(len(batch))
+			return nil
+		})
+		if err != nil && s.Catalog.Current().GetShard(shard.Group, shard.ID) != nil {
+			result.Damaged = append(result.Damaged, DamagedCopy{Group: shard.Group, Shard: shard.ID, Cause: err.Error()})
+		}
+		result.CheckedCopies++
+		result.CheckedBytes += byteCount
+	}
+	for group, part := range s.getAssignedParts(generation) {
+		if err := s.checkPart(part); err != nil {
+			if current, _ := s.Catalog.Current().Groups[group].FindPart(part.ID); current != nil {
+				s.ReportError(part.ID, failure.Errorf(failure.Corrupt, "scrub: %w", err))
+				result.Damaged = append(result.Damaged, DamagedCopy{Group: group, Part: part.ID, Cause: err.Error()})
+			}
+		}
+		result.CheckedCopies++
+		result.CheckedBytes += part.Info.FileSize
+		if !pace(ctx, part.Info.FileSize+scrubOpenCost, bytesPerSecond) {
+			break
+		}
+	}
+	return result, ctx.Err()
+}
+
+func (s *Store) checkPart(part *catalog.Part) error {
+	file, err := s.openFile(part.ID)
+	if err != nil {
+		return err
+	}
+	return errors.Join(segment.CheckHashes(file, part.Info), file.Close())
+}

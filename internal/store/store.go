@@ -1,0 +1,202 @@
+// Package store keeps a node's files in the state that the catalog assigns: it stores, opens, restores, scrubs and
+// deletes parts, and drives the same for the node's journal shards.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+const (
+	partDirectory = "segments"
+	maxOpenParts  = 4096
+	// writeFailureMemory is how long a failed part write keeps new data away from the node.
+	writeFailureMemory = 3 * time.Second
+	lowDiskBytes       = 1 << 30
+)
+
+// Catalog is the store's view of the catalog.
+type Catalog interface {
+	Current() *catalog.Generation
+	Watch() (*catalog.Generation, <-chan struct{})
+	Propose(context.Context, catalog.Edit) (*catalog.Generation, error)
+}
+
+// Config holds the dependencies of a Store.
+type Config struct {
+	FS         vfs.FS
+	Endpoint   *rpc.Endpoint
+	Catalog    Catalog
+	Self       catalog.Replica
+	Journals   *journal.Store
+	Cache      *segment.Cache
+	Pool       *schedule.Pool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Store holds the part files of one node.
+type Store struct {
+	Config
+	// mutex guards files and handles. It is never held during a read, a write or a sync.
+	mutex   sync.Mutex
+	files   map[catalog.PartID]*partFile
+	handles *simplelru.LRU[catalog.PartID, *Handle]
+
+	status         atomic.Pointer[Status]
+	writeFailedAt  atomic.Pointer[time.Time]
+	restoredCopies prometheus.Counter
+	damagedCopies  prometheus.Counter
+}
+
+// partFile is the state of a part file that exists or is being written.
+type partFile struct {
+	isWriting, isDamaged bool
+}
+
+// Status is the result of the latest pass over the copies that are assigned to the node.
+type Status struct {
+	// RestoredGeneration is the newest generation in which each copy was present, or had no good source left.
+	RestoredGeneration uint64
+	MissingCopies      int
+	PartBytes          int64
+	IsDiskLow          bool
+}
+
+// Open lists the node's parts, removes unfinished files, and starts to answer other nodes.
+func Open(config Config) (*Store, error) {
+	metrics := promauto.With(config.Registerer)
+	store := &Store{
+		Config: config, files: map[catalog.PartID]*partFile{},
+		restoredCopies: metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_restored_parts_total", Help: "Part copies restored from other nodes."}),
+		damagedCopies:  metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_damaged_parts_total", Help: "Local part copies found missing or corrupt."}),
+	}
+	store.status.Store(&Status{})
+	store.writeFailedAt.Store(&time.Time{})
+	var err error
+	if store.handles, err = simplelru.NewLRU(maxOpenParts, func(_ catalog.PartID, handle *Handle) { handle.Release() }); err != nil {
+		return nil, err
+	}
+	if err := config.FS.MakeDirectory(partDirectory); err != nil {
+		return nil, err
+	}
+	names, err := config.FS.List(partDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, ok := parsePartName(name); ok {
+			store.files[id] = &partFile{}
+		} else if path.Ext(name) == ".tmp" {
+			err = errors.Join(err, config.FS.Remove(path.Join(partDirectory, name)))
+		}
+	}
+	store.registerHandlers()
+	return store, err
+}
+
+// Run deletes, restores and scrubs files until ctx ends, and then closes them.
+func (s *Store) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { s.reconcileJournals(ctx) })
+	loops.Go(func() { repeatPaced(ctx, s.deleteDeadParts) })
+	loops.Go(func() { repeatPaced(ctx, s.restoreCopies) })
+	loops.Go(func() { s.scrubContinuously(ctx) })
+	loops.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.handles.Purge()
+}
+
+// GetStatus returns the result of the latest pass over the node's copies.
+func (s *Store) GetStatus() Status { return *s.status.Load() }
+
+// IsDiskFailing reports whether a journal or part write has failed recently.
+func (s *Store) IsDiskFailing() bool {
+	return s.Journals.GetUsage().IsFailing || time.Since(*s.writeFailedAt.Load()) < writeFailureMemory
+}
+
+// writePart stores a whole part durably, replacing a damaged copy.
+func (s *Store) writePart(id catalog.PartID, content []byte) error {
+	s.mutex.Lock()
+	previous := s.files[id]
+	if previous != nil && previous.isWriting {
+		s.mutex.Unlock()
+		return failure.Errorf(failure.Unavailable, "part %s is already being written on node %d", id, s.Self.Node)
+	}
+	s.files[id] = &partFile{isWriting: true}
+	s.mutex.Unlock()
+
+	// The directory can have been removed while the node was running.
+	err := s.FS.MakeDirectory(partDirectory)
+	if err == nil {
+		err = vfs.WriteFileAtomically(s.FS, getPartPath(id), content)
+	}
+	if err != nil {
+		s.writeFailedAt.Store(new(time.Now()))
+		err = fmt.Errorf("write part %s on node %d: %w", id, s.Self.Node, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[id] = &partFile{isDamaged: err != nil}
+	s.handles.Remove(id)
+	return err
+}
+
+// ReportError schedules the repair of a local part if err shows that it is missing or corrupt.
+func (s *Store) ReportError(id catalog.PartID, err error) {
+	if code := failure.GetCode(err); code != failure.Corrupt && code != failure.Missing {
+		return
+	}
+	s.mutex.Lock()
+	file := s.files[id]
+	isNew := file != nil && !file.isWriting && !file.isDamaged
+	if isNew {
+		file.isDamaged = true
+	}
+	s.handles.Remove(id)
+	s.mutex.Unlock()
+	if isNew {
+		s.damagedCopies.Inc()
+		s.Logger.Error("local part is damaged and will be restored", "part", id.String(), "error", err)
+	}
+}
+
+func (s *Store) openFile(id catalog.PartID) (vfs.File, error) {
+	file, err := s.FS.Open(getPartPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
+	}
+	return file, err
+}
+
+func getPartPath(id catalog.PartID) string { return path.Join(partDirectory, id.String()+".part") }
+
+func parsePartName(name string) (id catalog.PartID, ok bool) {
+	_, err := fmt.Sscanf(name, "%d-%d.part", &id.Build, &id.Index)
+	return id, err == nil && name == path.Base(getPartPath(id))
+}
+
+func getPeerAddress(generation *catalog.Generation, id row.NodeID) string {
+	return generation.GetNode(id).PeerAddress
+}

@@ -1,0 +1,36 @@
+# Page execution
+
+## Problem
+
+A page merges a few sources with many rows (the active shards, a window's main part) and dozens with almost none: each
+window has a part for its 2% of late rows, whose bounds span days. Decompressing every column of a block to return one
+row that does not even reach the page is the dominant waste.
+
+## Options
+
+| Option | Cost |
+| --- | --- |
+| Each node returns up to `limit` rendered rows | Up to nodes × limit rows decoded and rendered for one page. |
+| Each node returns `limit / nodes` rows, with refills | Several round trips when one node has all the rows, which is the usual case. |
+| Keys first, then fetch by a server-side handle | Handles need state and expiry, and cannot fail over. |
+| **Keys first, then fetch by key** | Chosen: one more round trip, no state, and the fetch can go to any replica. |
+
+These were compared by counting work, not by building each.
+
+## Rounds
+
+A round takes the sources whose bounds span the scan position and the next few by entry time, and ends where the first
+omitted source begins. That horizon keeps the late parts from scanning far ahead. The row budget of a round grows
+eightfold, so a selective filter reaches 10 million rows in three rounds, and a round opens at most 1,024 new sources.
+
+## Hedging
+
+A fixed hedge delay cannot tell a paused node from a long scan, and doubles the load exactly when the cluster is
+overloaded. After 40 ms the coordinator sends a probe that needs no CPU slot, and hedges only if the probe goes
+unanswered for 100 ms, or after 1.6 s in any case (a slow disk).
+
+## Copies
+
+Parts keep every copy of a hedged or retried batch as rows of its own, instead of merging them into one row with a set of
+positions. Readers must deduplicate across windows anyway, digests then add up trivially, and copies that differ (a
+retry after retention has passed some rows) need no special case. The cost is the disk space of the copies.
