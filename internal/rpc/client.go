@@ -21,7 +21,7 @@ const (
 )
 
 var (
-	errSilent = fmt.Errorf("peer sent nothing for %v", (silenceCheckCount-1)*checkInterval)
+	errSilent = fmt.Errorf("peer did not answer a ping within %v", (silenceCheckCount-pingCheckCount)*checkInterval)
 	errIdle   = errors.New("connection is idle")
 )
 

@@ -16,8 +16,8 @@ import (
 const (
 	checkInterval = time.Second
 	// Consecutive checks at which a client awaited an answer and had received nothing.
-	pingCheckCount    = 2
-	silenceCheckCount = 4
+	pingCheckCount    = 1
+	silenceCheckCount = 3
 	// Consecutive checks without traffic. The server waits longer, so that it only closes abandoned connections.
 	clientIdleCheckCount = 60
 	serverIdleCheckCount = 90

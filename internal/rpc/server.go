@@ -121,7 +121,7 @@ func (s *server) startCall(request frame) error {
 		s.mutex.Unlock()
 		return fmt.Errorf("call ID %d is already in use", request.callID)
 	}
-	ctx, cancel := context.WithCancel(context.Background()) //nolint:gosec // endCall or serveRequests calls cancel.
+	ctx, cancel := context.WithCancel(context.Background())
 	s.calls[request.callID] = cancel
 	s.mutex.Unlock()
 	select {
