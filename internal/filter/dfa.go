@@ -43,12 +43,8 @@ type dfa struct {
 func (d *dfa) runText(text []byte) dfaState {
 	state, transitions := stateStart, d.transitions
 	for _, character := range text {
-		// The branch takes the lookup off the dependency chain while the state does not change.
-		if next := transitions[int(state)+int(d.classes[character])]; next != state {
-			if next < stateStart {
-				return next
-			}
-			state = next
+		if state = transitions[int(state)+int(d.classes[character])]; state < stateStart {
+			return state
 		}
 	}
 	return transitions[state+classEndOfText]
@@ -77,7 +73,7 @@ func buildDFA(pattern string) *dfa {
 	b := dfaBuilder{program: program, states: map[string]dfaState{}, visitedAt: make([]int, len(program.Inst))}
 	d := &dfa{classes: b.classifyBytes(), transitions: make([]dfaState, stateStart)}
 	b.internState(threadSet{previous: endOfText})
-	for index := 0; index < len(b.sets); index++ {
+	for index := 0; index < len(b.sets); index++ { //nolint:intrange // findTransition appends to b.sets.
 		d.transitions = append(d.transitions, stateUnknown) // classNotASCII
 		for _, next := range b.classRunes[classEndOfText:] {
 			d.transitions = append(d.transitions, b.findTransition(b.sets[index], next))

@@ -88,15 +88,16 @@ func matchesFormatted(matcher textMatcher, value row.Value) bool {
 func mayContain(kind row.Kind, literal []byte) bool {
 	literal = bytes.ToLower(bytes.ToUpper(literal))
 	usesOnly := func(alphabet string) bool { return len(bytes.Trim(literal, alphabet)) == 0 }
+	occursIn := func(text string) bool { return bytes.Contains([]byte(text), literal) }
 	switch kind {
 	case row.KindNull:
 		return false
 	case row.KindInt, row.KindUint:
 		return usesOnly("-0123456789")
 	case row.KindFloat:
-		return usesOnly("-+.e0123456789") || bytes.Contains([]byte("nan -infinity"), literal)
+		return usesOnly("-+.e0123456789") || occursIn("nan -infinity")
 	case row.KindBool:
-		return bytes.Contains([]byte("true false"), literal)
+		return occursIn("true false")
 	case row.KindID:
 		return usesOnly("0123456789abcdef")
 	case row.KindTime:

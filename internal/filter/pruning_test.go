@@ -158,16 +158,20 @@ func TestTokensAreWellMixed(t *testing.T) {
 	}
 }
 
-// FuzzWords compares the tokenizer and the word matcher with splitting by package unicode and strings.EqualFold.
-func FuzzWords(f *testing.F) {
+// FuzzSearch compares the tokenizer and the word and substring matchers with package strings.
+func FuzzSearch(f *testing.F) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 200 {
-		f.Add(generateText(random)+generateText(random), generateText(random))
+		text := strings.Repeat(pick(random, "a", "ab ", "abcdefghi-"), random.IntN(80)) + generateText(random) + generateText(random)
+		f.Add(text, pick(random, generateText(random), text[len(text)/2:]))
 	}
 	isSeparator := func(character rune) bool {
 		return !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '_'
 	}
 	f.Fuzz(func(t *testing.T, text, otherText string) {
+		if expected := strings.Contains(text, otherText); substring(otherText).matchesText([]byte(text)) != expected {
+			t.Fatalf("substring %q in %q: expected a match = %t", otherText, text, expected)
+		}
 		words, tokens := strings.FieldsFunc(text, isSeparator), AppendTokens(nil, newString(text))
 		if len(tokens) != len(words) {
 			t.Fatalf("%d tokens for the words %q", len(tokens), words)

@@ -1,18 +1,16 @@
 package filter
 
 import (
-	"bytes"
 	"regexp"
 	"regexp/syntax"
 	"slices"
-	"strings"
 	"sync"
 	"unicode/utf8"
 )
 
 // regexMatcher runs a regular expression on the text that contains its required literal.
 type regexMatcher struct {
-	literal []byte
+	literal substring
 	regex   *regexp.Regexp
 	getDFA  func() *dfa // built on first use, because a coordinator parses queries that it does not run
 }
@@ -23,7 +21,7 @@ func newRegexMatcher(pattern string, literal []byte) (*regexMatcher, error) {
 }
 
 func (m *regexMatcher) matchesText(text []byte) bool {
-	if !bytes.Contains(text, m.literal) {
+	if !m.literal.matchesText(text) {
 		return false
 	}
 	if state := m.getDFA().runText(text); state != stateUnknown {
@@ -62,7 +60,7 @@ func (s *search) requireLiterals(node *syntax.Regexp, startsAtBoundary, endsAtBo
 	case syntax.OpLiteral:
 		literal, ignoresCase := []byte(string(node.Rune)), node.Flags&syntax.FoldCase != 0
 		// U+FFFD also matches an invalid byte, and outside ASCII a letter can fold to a non-letter.
-		if strings.ContainsRune(string(literal), utf8.RuneError) || ignoresCase && !isASCII(literal) {
+		if slices.Contains(node.Rune, utf8.RuneError) || ignoresCase && !isASCII(literal) {
 			return
 		}
 		s.tokens = appendWholeWordTokens(s.tokens, literal, startsAtBoundary, endsAtBoundary)

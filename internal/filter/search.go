@@ -2,7 +2,9 @@ package filter
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
+	"math/bits"
 	"strconv"
 	"unicode/utf8"
 
@@ -55,7 +57,42 @@ func (s *search) getScalarTokens(kind row.Kind) ([]uint64, bool) {
 // substring matches text that contains it.
 type substring []byte
 
-func (s substring) matchesText(text []byte) bool { return bytes.Contains(text, s) }
+// maxFalseCandidates is where substring.matchesText changes to bytes.Contains, whose worst case is linear.
+const maxFalseCandidates = 8
+
+// matchesText avoids bytes.Contains, which stops at every occurrence of the first byte and is slow on prose.
+func (s substring) matchesText(text []byte) bool {
+	for attempt := 0; attempt < maxFalseCandidates && len(s) > 1; attempt++ {
+		start := findCandidate(text, s, 0)
+		if start < 0 || bytes.HasPrefix(text[start:], s) {
+			return start >= 0
+		}
+		text = text[start+1:]
+	}
+	return bytes.Contains(text, s)
+}
+
+// findCandidate returns the next offset at which needle may occur in text, ignoring ASCII case, or -1. It compares the
+// first, middle and last byte of needle at eight offsets at a time.
+func findCandidate(text, needle []byte, offset int) int {
+	middleIndex, lastIndex := len(needle)/2, len(needle)-1
+	first, middle, last := lowBits*uint64(needle[0]), lowBits*uint64(needle[middleIndex]), lowBits*uint64(needle[lastIndex])
+	for ; offset+lastIndex+8 <= len(text); offset += 8 {
+		difference := binary.LittleEndian.Uint64(text[offset:offset+8]) ^ first
+		difference |= binary.LittleEndian.Uint64(text[offset+middleIndex:offset+middleIndex+8]) ^ middle
+		difference |= binary.LittleEndian.Uint64(text[offset+lastIndex:offset+lastIndex+8]) ^ last
+		difference &^= caseBits
+		if zeroBytes := (difference - lowBits) &^ difference & highBits; zeroBytes != 0 {
+			return offset + bits.TrailingZeros64(zeroBytes)/8
+		}
+	}
+	for ; offset+lastIndex < len(text); offset++ {
+		if ((text[offset]^byte(first))|(text[offset+lastIndex]^byte(last)))&^0x20 == 0 {
+			return offset
+		}
+	}
+	return -1
+}
 
 func newSubstringSearch(operand string) *search {
 	literal := row.RestoreInvalidBytes([]byte(operand))

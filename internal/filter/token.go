@@ -100,37 +100,55 @@ func findWordBytes(chunk uint64) uint64 {
 }
 
 // loadChunk returns the eight bytes of text at offset, padded with zeros past the end.
-func loadChunk(text []byte, offset int) uint64 {
-	if offset+8 <= len(text) {
-		return binary.LittleEndian.Uint64(text[offset:])
+func loadChunk(text []byte, offset int) (chunk uint64) {
+	if start := min(offset, len(text)-8); start >= 0 {
+		return binary.LittleEndian.Uint64(text[start:]) >> uint(8*(offset-start))
 	}
-	var chunk uint64
 	for index := len(text) - 1; index >= offset; index-- {
 		chunk = chunk<<8 | uint64(text[index])
 	}
 	return chunk
 }
 
-// appendWordTokens appends the hash of each word of text. It reads ASCII eight bytes at a time.
-func appendWordTokens(dst []uint64, text []byte) []uint64 {
-	start, state := 0, uint64(wordSeed)
-	for offset := 0; offset <= len(text); {
+// classifyWindow returns one bit for each of the first 64 bytes of text, set for ASCII word bytes. It stops at the
+// first byte that is not ASCII, and returns the number of bytes classified.
+func classifyWindow(text []byte) (wordBits uint64, length int) {
+	const gatherHighBits = 0x0002040810204081 // as a factor, moves the high bit of each byte into the top byte
+	length = min(len(text), 64)
+	for offset := 0; offset < length; offset += 8 {
 		chunk := loadChunk(text, offset)
-		bitCount := bits.TrailingZeros64(findWordBytes(chunk)^highBits) &^ 7
-		if bitCount == 64 {
-			state, offset = mixBits(state^(chunk|caseBits)), offset+8
+		wordBits |= findWordBytes(chunk) * gatherHighBits >> 56 << (offset & 63)
+		if chunk&highBits != 0 {
+			length = offset + bits.TrailingZeros64(chunk&highBits)/8
+			return wordBits & (1<<length - 1), length
+		}
+	}
+	return wordBits, length
+}
+
+// appendWordTokens appends the hash of each word of text. It finds the words of a window from a bitmap, so that the
+// processor can hash several at once.
+func appendWordTokens(dst []uint64, text []byte) []uint64 {
+	for offset := 0; offset < len(text); {
+		wordBits, length := classifyWindow(text[offset:])
+		if offset+length < len(text) { // Leave out the last word, which can continue after the window.
+			length = bits.Len64(^wordBits & (1<<length - 1))
+			wordBits &= 1<<length - 1
+		}
+		if length == 0 { // The word is not ASCII or is longer than a window.
+			dst, offset = appendUnicodeWordToken(dst, text, offset)
 			continue
 		}
-		offset += bitCount / 8
-		if chunk>>bitCount&utf8.RuneSelf != 0 {
-			dst, offset = appendUnicodeWordToken(dst, text, start)
-		} else {
-			if offset > start {
-				dst = append(dst, finishHash(state^(chunk|caseBits)&(1<<bitCount-1)))
+		starts, ends := wordBits&^(wordBits<<1), wordBits&^(wordBits>>1)
+		for ; starts != 0; starts, ends = starts&(starts-1), ends&(ends-1) {
+			start, end := offset+bits.TrailingZeros64(starts), offset+bits.TrailingZeros64(ends)+1
+			state := uint64(wordSeed)
+			for ; end-start >= 8; start += 8 {
+				state = mixBits(state ^ (binary.LittleEndian.Uint64(text[start:]) | caseBits))
 			}
-			offset++
+			dst = append(dst, finishHash(state^(loadChunk(text, start)|caseBits)&(1<<(8*(end-start)&63)-1)))
 		}
-		start, state = offset, wordSeed
+		offset += length
 	}
 	return dst
 }

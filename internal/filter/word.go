@@ -2,7 +2,7 @@ package filter
 
 import (
 	"bytes"
-	"math/bits"
+	"encoding/binary"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -40,10 +40,10 @@ func hasCase(character rune) bool { return unicode.SimpleFold(character) != char
 
 func isASCII(text []byte) bool {
 	var union uint64
-	for offset := 0; offset < len(text); offset += 8 {
-		union |= loadChunk(text, offset)
+	for rest := text; len(rest) > 8; rest = rest[8:] {
+		union |= binary.LittleEndian.Uint64(rest)
 	}
-	return union&highBits == 0
+	return (union|loadChunk(text, max(len(text)-8, 0)))&highBits == 0
 }
 
 func (m *wordMatcher) matchesText(text []byte) bool {
@@ -53,16 +53,10 @@ func (m *wordMatcher) matchesText(text []byte) bool {
 	return m.isASCII && m.matchesASCII(text)
 }
 
-// matchesASCII tests the first and last byte of the term at eight offsets at a time, and verifies the candidates.
 func (m *wordMatcher) matchesASCII(text []byte) bool {
-	lastIndex := len(m.term) - 1
-	first, last := lowBits*uint64(m.term[0]), lowBits*uint64(m.term[lastIndex])
-	for offset := 0; offset+lastIndex < len(text); offset += 8 {
-		difference := (loadChunk(text, offset) ^ first | (loadChunk(text, offset+lastIndex) ^ last)) &^ caseBits
-		for candidates := (difference - lowBits) &^ difference & highBits; candidates != 0; candidates &= candidates - 1 {
-			if start := offset + bits.TrailingZeros64(candidates)/8; start < len(text) && m.matchesAt(text, start) {
-				return true
-			}
+	for start := findCandidate(text, m.term, 0); start >= 0; start = findCandidate(text, m.term, start+1) {
+		if m.matchesAt(text, start) {
+			return true
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package row
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"math/bits"
 )
 
@@ -22,11 +23,14 @@ func appendEightDigits(dst []byte, number uint64) []byte {
 
 // appendDecimal is strconv.AppendUint in base 10, without its intermediate buffer.
 func appendDecimal(dst []byte, number uint64) []byte {
+	if number < 10 {
+		return append(dst, byte('0'+number))
+	}
 	if number >= 1e8 {
 		return appendEightDigits(appendDecimal(dst, number/1e8), number%1e8)
 	}
 	digits := splitDigits(number)
-	zeroCount := bits.TrailingZeros64(digits|1<<56) / 8
+	zeroCount := bits.TrailingZeros64(digits) / 8
 	dst = binary.LittleEndian.AppendUint64(dst, (digits|lowBits*'0')>>(8*zeroCount))
 	return dst[:len(dst)-zeroCount]
 }
@@ -39,4 +43,17 @@ func appendSequence(dst []byte, sequence Sequence) []byte {
 	low, remainder := bits.Div64(sequence.High%1e16, sequence.Low, 1e16)
 	dst = appendSequence(dst, Sequence{sequence.High / 1e16, low})
 	return appendEightDigits(appendEightDigits(dst, remainder/1e8), remainder%1e8)
+}
+
+// appendHex is hex.AppendEncode, four bytes at a time.
+func appendHex(dst, data []byte) []byte {
+	for ; len(data) >= 4; data = data[4:] {
+		spread := uint64(binary.LittleEndian.Uint32(data))
+		spread = (spread | spread<<16) & 0x0000FFFF_0000FFFF
+		spread = (spread | spread<<8) & 0x00FF_00FF_00FF_00FF
+		digits := (spread>>4 | spread<<8) & (lowBits * 0x0F)
+		isLetter := (digits + lowBits*6) >> 4 & lowBits
+		dst = binary.LittleEndian.AppendUint64(dst, digits+lowBits*'0'+isLetter*('a'-'0'-10))
+	}
+	return hex.AppendEncode(dst, data)
 }

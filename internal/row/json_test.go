@@ -36,7 +36,7 @@ func TestAppendValueJSON(t *testing.T) {
 		`{"$float":"NaN"}`:                 float(math.NaN()),
 		`{"$float":"-Infinity"}`:           float(math.Inf(-1)),
 		`{"$bytes":"AP8="}`:                {KindBytes, []byte{0, 0xFF}},
-		`"00ab"`:                           {KindID, []byte{0, 0xAB}},
+		`"09afa9f000ab"`:                   {KindID, []byte{0x09, 0xAF, 0xA9, 0xF0, 0, 0xAB}},
 		`"2554-07-21T23:34:33.709551615Z"`: {KindTime, binary.LittleEndian.AppendUint64(nil, math.MaxUint64)},
 		`"\"\\\n\u0000é<"`:                 text("\"\\\n\x00é<"),
 		"\"a\U0010FEC3(b\uFFFD\"":          text("a\xC3(b\uFFFD"),

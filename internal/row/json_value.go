@@ -3,7 +3,6 @@ package row
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/hex"
 	"math"
 	"slices"
 	"strconv"
@@ -49,7 +48,7 @@ func AppendValueText(dst []byte, value Value) []byte {
 	case KindBool:
 		return strconv.AppendBool(dst, value.Bool())
 	case KindID:
-		return hex.AppendEncode(dst, value.Data)
+		return appendHex(dst, value.Data)
 	case KindTime:
 		seconds, nanoseconds := value.Time()/nanosecondsPerSecond, value.Time()%nanosecondsPerSecond
 		return time.Unix(int64(seconds), int64(nanoseconds)).UTC().AppendFormat(dst, timeLayout)
