@@ -102,6 +102,9 @@ func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
 	if settings.GroupCount != n.GroupCount {
 		return self, fmt.Errorf("groups is %d, but the cluster was created with %d", n.GroupCount, settings.GroupCount)
 	}
+	if err := journal.RecordStart(n.FS); err != nil { // A node with a full disk still serves what it has.
+		n.Logger.Warn("cannot record this start; a crash during the join will look like an old disk", "error", err)
+	}
 	self, err = n.member.Join(ctx, catalog.Join{
 		ID: cmp.Or(n.ID, stored.NodeID), PeerAddress: n.PeerAddress, HTTPAddress: n.HTTPAddress, FailureDomain: n.FailureDomain,
 	})
