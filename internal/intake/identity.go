@@ -20,9 +20,12 @@ const counterBits = 40
 // identifyRequest returns the node, sequence and time bounds of a request.
 func (w *Writer) identifyRequest(idempotencyKey string, body []byte) (row.RequestOptions, error) {
 	generation, now := w.Catalog.Current(), w.Now().UnixNano()
+	// The floor follows the voters' median clock. Without it, a node whose own clock is days behind would reject every
+	// current row as a future one, and clients do not retry rejected rows.
+	latestClock := max(now, generation.Floor+int64(generation.Settings.Retention))
 	options := row.RequestOptions{
 		GroupCount: generation.Settings.GroupCount, DefaultTime: now,
-		MinTime: generation.Floor, MaxTime: now + int64(row.MaxFutureTime),
+		MinTime: generation.Floor, MaxTime: latestClock + int64(row.MaxFutureTime),
 	}
 	if options.GroupCount == 0 {
 		return options, failure.Errorf(failure.Unavailable, "node %d has not received the catalog yet", w.Self.Node)
