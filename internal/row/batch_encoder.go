@@ -16,29 +16,35 @@ type batchEncoder struct {
 	shared        dictionary
 	previousTime  int64
 	previousIndex uint32
+	// sharedVersion is the sharedRecord.version of the previous row, or 0.
+	sharedVersion int
 }
 
 // dictionary numbers the distinct byte strings that a batch body defines inline.
 type dictionary struct {
 	entries []dictionaryEntry
 	byHash  map[uint64]uint32
+	// last is the index of the latest reference.
+	last uint32
 }
 
 // dictionaryEntry locates a definition in the batch body.
 type dictionaryEntry struct{ start, end int }
 
-// appendReference appends the index of definition to body, followed by definition if it is new.
-func (d *dictionary) appendReference(body []byte, hash uint64, definition []byte) []byte {
+// appendReference appends the index of definition to body. If it is new, prefix and definition follow.
+func (d *dictionary) appendReference(body []byte, hash uint64, prefix, definition []byte) []byte {
 	if index, ok := d.byHash[hash]; ok {
 		if entry := d.entries[index]; string(body[entry.start:entry.end]) == string(definition) {
+			d.last = index
 			return binary.AppendUvarint(body, uint64(index))
 		}
 	}
 	if d.byHash == nil {
 		d.byHash = map[uint64]uint32{}
 	}
-	d.byHash[hash] = uint32(len(d.entries))
-	body = binary.AppendUvarint(body, uint64(len(d.entries)))
+	d.last = uint32(len(d.entries))
+	d.byHash[hash] = d.last
+	body = append(binary.AppendUvarint(body, uint64(d.last)), prefix...)
 	d.entries = append(d.entries, dictionaryEntry{len(body), len(body) + len(definition)})
 	return append(body, definition...)
 }
@@ -49,22 +55,26 @@ func (d *dictionary) reset() {
 }
 
 func (e *batchEncoder) reset() {
-	e.summary, e.body, e.previousTime, e.previousIndex = Summary{}, e.body[:0], 0, 0
+	e.summary, e.body, e.previousTime, e.previousIndex, e.sharedVersion = Summary{}, e.body[:0], 0, 0, 0
 	e.shapes.reset()
 	e.shared.reset()
 }
 
-// addRow appends a row. sharedDefinition is the length-prefixed shape and values of the shared record.
-func (e *batchEncoder) addRow(time int64, index uint32, sharedHash uint64, sharedDefinition []byte, own Record) {
+// addRow appends a row.
+func (e *batchEncoder) addRow(time int64, index uint32, shared *sharedRecord, own Record) {
+	body := binary.AppendVarint(e.body, time-e.previousTime)
+	body = binary.AppendUvarint(body, uint64(index-e.previousIndex))
+	if e.sharedVersion == shared.version { // The cost of a row must not grow with the size of its shared record.
+		body = binary.AppendUvarint(body, uint64(e.shared.last))
+	} else {
+		body = e.shared.appendReference(body, shared.hash, nil, shared.definition)
+	}
+	var length [binary.MaxVarintLen64]byte
 	shapeHash := HashShape(own.Shape)
-	e.encoded = AppendBytes(e.encoded[:0], own.Shape)
-	e.body = binary.AppendVarint(e.body, time-e.previousTime)
-	e.body = binary.AppendUvarint(e.body, uint64(index-e.previousIndex))
-	e.body = e.shared.appendReference(e.body, sharedHash, sharedDefinition)
-	e.body = e.shapes.appendReference(e.body, shapeHash, e.encoded)
-	e.body = AppendBytes(e.body, own.Values)
-	e.previousTime, e.previousIndex = time, index
-	e.summary.Add(Summary{1, HashRow(time, index, sharedHash, HashRecord(shapeHash, own.Values)), time, time})
+	body = e.shapes.appendReference(body, shapeHash, binary.AppendUvarint(length[:0], uint64(len(own.Shape))), own.Shape)
+	e.body = AppendBytes(body, own.Values)
+	e.previousTime, e.previousIndex, e.sharedVersion = time, index, shared.version
+	e.summary.Add(Summary{1, HashRow(time, index, shared.hash, HashRecord(shapeHash, own.Values)), time, time})
 }
 
 // encode returns the compressed batch in a new buffer.

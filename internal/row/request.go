@@ -49,12 +49,20 @@ type Request struct {
 	// Rejections lists the first rejected rows.
 	Rejections []Rejection
 
-	encoders         []batchEncoder
-	groups           []GroupID // the groups that have rows
-	sharedDefinition []byte
-	sharedHash       uint64
-	sharedSize       int
-	size             int
+	encoders []batchEncoder
+	groups   []GroupID // the groups that have rows
+	shared   sharedRecord
+	size     int
+}
+
+// sharedRecord is the argument of the latest SetShared.
+type sharedRecord struct {
+	// definition is the length-prefixed shape and values.
+	definition []byte
+	hash       uint64
+	size       int
+	// version counts the calls of SetShared since Reset.
+	version int
 }
 
 // Reset prepares the request for new rows and keeps its buffers.
@@ -65,7 +73,7 @@ func (r *Request) Reset(options RequestOptions) {
 	if len(r.encoders) != options.GroupCount {
 		r.encoders = make([]batchEncoder, options.GroupCount)
 	}
-	*r = Request{RequestOptions: options, encoders: r.encoders, groups: r.groups[:0], sharedDefinition: r.sharedDefinition}
+	*r = Request{RequestOptions: options, encoders: r.encoders, groups: r.groups[:0], shared: sharedRecord{definition: r.shared.definition}}
 	r.SetShared(Record{})
 }
 
@@ -79,18 +87,19 @@ func HashService(serviceName []byte, groupCount int) GroupID {
 
 // SetShared copies the shared record of the rows that follow.
 func (r *Request) SetShared(shared Record) {
-	if r.sharedSize = shared.Size(); r.sharedSize > MaxRowSize {
+	if r.shared.size = shared.Size(); r.shared.size > MaxRowSize {
 		return // AddRow rejects every row that follows.
 	}
-	r.sharedDefinition = AppendBytes(AppendBytes(r.sharedDefinition[:0], shared.Shape), shared.Values)
-	r.sharedHash = HashRecord(HashShape(shared.Shape), shared.Values)
+	r.shared.definition = AppendBytes(AppendBytes(r.shared.definition[:0], shared.Shape), shared.Values)
+	r.shared.hash = HashRecord(HashShape(shared.Shape), shared.Values)
+	r.shared.version++
 }
 
 // AddRow copies the next row into its group's batch, or records why it is rejected. An error means that the whole
 // request is over a limit.
 func (r *Request) AddRow(group int64, rowTime int64, own Record) error {
 	index := r.AcceptedCount + r.RejectedCount
-	switch size := r.sharedSize + own.Size(); {
+	switch size := r.shared.size + own.Size(); {
 	case index >= MaxRequestRows:
 		return failure.Errorf(failure.TooLarge, "request exceeds the limit of %d rows", MaxRequestRows)
 	case r.size > MaxRequestSize:
@@ -109,7 +118,7 @@ func (r *Request) AddRow(group int64, rowTime int64, own Record) error {
 		if previousSize == 0 {
 			r.groups = append(r.groups, GroupID(group))
 		}
-		encoder.addRow(rowTime, uint32(index), r.sharedHash, r.sharedDefinition, own)
+		encoder.addRow(rowTime, uint32(index), &r.shared, own)
 		r.size += len(encoder.body) - previousSize
 		r.AcceptedCount++
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 type encodedRequest struct {
-	decode decodeFunc
+	signal *signal
 	body   []byte
 }
 
@@ -19,11 +19,7 @@ func generateRequests(mix workload.Mix, encoding workload.Encoding, count uint32
 	for number := range count {
 		request := generator.GetRequest(number, time.Unix(0, testArrivalTime))
 		s := map[workload.Signal]*signal{workload.SignalLog: logSignal, workload.SignalMetric: metricSignal, workload.SignalSpan: spanSignal}[request.Signal]
-		decode := s.decodeProtobuf
-		if encoding == workload.EncodingJSON {
-			decode = s.decodeJSON
-		}
-		requests = append(requests, encodedRequest{decode, generator.AppendBody(nil, &request, encoding)})
+		requests = append(requests, encodedRequest{s, generator.AppendBody(nil, &request, encoding)})
 	}
 	return requests
 }
@@ -35,6 +31,10 @@ func BenchmarkDecode(b *testing.B) {
 		for _, encoding := range []workload.Encoding{workload.EncodingProtobuf, workload.EncodingJSON} {
 			b.Run(fmt.Sprintf("%s/%s", mix, encoding), func(b *testing.B) {
 				requests := generateRequests(mix, encoding, 200)
+				decode := (*signal).decodeProtobuf
+				if encoding == workload.EncodingJSON {
+					decode = (*signal).decodeJSON
+				}
 				var request row.Request
 				var body []byte
 				var rowCount, byteCount int
@@ -43,7 +43,7 @@ func BenchmarkDecode(b *testing.B) {
 					for _, encoded := range requests {
 						request.Reset(testOptions)
 						body = append(body[:0], encoded.body...)
-						requireNoError(b, encoded.decode(body, &request))
+						requireNoError(b, decode(encoded.signal, body, &request))
 						rowCount, byteCount = rowCount+request.AcceptedCount, byteCount+len(encoded.body)
 					}
 				}

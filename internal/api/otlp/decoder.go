@@ -51,18 +51,22 @@ var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 // decodeProtobuf adds the rows of an export request in protobuf encoding to request.
 func (s *signal) decodeProtobuf(body []byte, request *row.Request) error {
 	d, _ := decoderPool.Get().(*decoder)
-	d.request = request
+	err := d.decodeRequest(s, body, request)
+	if cap(d.shared.Shape)+cap(d.shared.Values)+cap(d.own.Shape)+cap(d.own.Values) <= maxPooledSize {
+		decoderPool.Put(d)
+	}
+	return err
+}
+
+func (d *decoder) decodeRequest(s *signal, body []byte, request *row.Request) error {
+	*d = decoder{request: request, shared: d.shared, own: d.own}
 	var root message
 	d.scan(&root, s.schema, body)
 	for resources := root.takeRepeated(requestResources); d.err == nil && resources.next(); {
 		d.decodeResource(s, resources.field.message, resources.payload)
 	}
-	err := d.err
-	if cap(d.shared.Shape)+cap(d.shared.Values)+cap(d.own.Shape)+cap(d.own.Values) <= maxPooledSize {
-		*d = decoder{shared: d.shared, own: d.own}
-		decoderPool.Put(d)
-	}
-	return err
+	d.request = nil // A pooled decoder must not keep the request's buffers alive.
+	return d.err
 }
 
 func (d *decoder) decodeResource(s *signal, schema *messageSchema, data []byte) {

@@ -19,7 +19,7 @@ func findRowPath(m protoreflect.Message) protoreflect.FieldDescriptor {
 	if oneof := m.Descriptor().Oneofs().ByName("data"); oneof != nil {
 		return m.WhichOneof(oneof)
 	}
-	for _, name := range strings.Fields("resource_logs resource_metrics resource_spans scope_logs scope_metrics scope_spans log_records metrics spans data_points") {
+	for name := range strings.FieldsSeq("resource_logs resource_metrics resource_spans scope_logs scope_metrics scope_spans log_records metrics spans data_points") {
 		if field := m.Descriptor().Fields().ByName(protoreflect.Name(name)); field != nil {
 			return field
 		}

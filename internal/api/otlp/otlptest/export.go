@@ -37,8 +37,8 @@ const scopeName = "otlptest"
 // ExpectedRows has one query for each row that Export sends. Each matches exactly one row of the service.
 var ExpectedRows = []string{
 	`signal=log severity=ERROR body="card declined" attempt=3 trace_id:* span_id:*`,
-	`signal=span name=checkout duration_ns=250000000 trace_id:* NOT parent_span_id:*`,
-	`signal=span name=charge duration_ns=100000000 provider=acme parent_span_id:*`,
+	`signal=span name=checkout duration_ns=250000000 trace_id:* NOT .parent_span_id:*`,
+	`signal=span name=charge duration_ns=100000000 provider=acme .parent_span_id:*`,
 	`signal=metric name=orders value=7 region=west`,
 	`signal=metric name=temperature value=-0.5`,
 	`signal=metric name=latency`,
