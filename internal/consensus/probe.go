@@ -39,10 +39,9 @@ func (v *Voter) handleProbe(ctx context.Context, request *probeRequest) (*probeR
 			v.nonce = rand.Uint64()
 		}
 		if v.storage.getLog().term < requested.MinimumTerm {
-			err := v.restartNode(func() error {
-				return v.installLog(fetchedLog{record: record{hardState: hardState{term: requested.MinimumTerm}}})
-			})
-			if err != nil {
+			var empty fetchedLog
+			empty.term = requested.MinimumTerm
+			if err := v.restartNode(func() error { return v.installLog(empty) }); err != nil {
 				return err
 			}
 		}
@@ -99,11 +98,11 @@ func (v *Voter) probeVoters(ctx context.Context, addresses []string, request pro
 
 func (p probeResults) getAddresses() []string { return slices.Sorted(maps.Keys(p)) }
 
-// getLeader returns a node that answered as the leader, or "".
+// getLeader returns a leader that some node is in contact with, or "".
 func (p probeResults) getLeader() string {
 	for _, address := range p.getAddresses() {
-		if p[address].Leader == address {
-			return address
+		if leader := p[address].Leader; leader != "" {
+			return leader
 		}
 	}
 	return ""

@@ -75,7 +75,7 @@ func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string)
 				return failure.Errorf(failure.InvalidRequest, "cannot replace %s with %s among the catalog voters %v", oldAddress, newAddress, voters)
 			case !isCaughtUp:
 				needsCatchUp = true
-			case v.activeWrites == nil || term == 0:
+			default:
 				// Raft turns this into an empty entry if another change is pending, so the next iteration repeats it.
 				term = v.leaderTerm
 				return v.node.ProposeConfChange(v.membership.newReplacement(oldAddress, newAddress))
@@ -118,7 +118,7 @@ func (v *Voter) ForceQuorum(ctx context.Context, survivors []string) error {
 	}
 	fetched, err := v.fenceVoters(ctx, survivors, forcedTermStep, checkSurvivors)
 	if failure.GetCode(err) == failure.Conflict {
-		fetched = fetchedLog{record: record{hardState: hardState{term: fetched.term}}} // The local log has more committed entries.
+		fetched.last = position{} // The other log lacks entries that are committed here, so the local one stays.
 	} else if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -28,16 +27,18 @@ type storage struct {
 	fs  vfs.FS
 	log atomic.Pointer[logState]
 
-	mutex sync.Mutex // guards the fields below and stores to log
-	file  vfs.File   // nil until the first write to an empty disk
-	size  int
+	// semaphore guards the fields below and stores to log. It is held across I/O, where a wait for a sync.Mutex would
+	// stop the clock of a synctest bubble.
+	semaphore chan struct{}
+	file      vfs.File // nil until the first write to an empty disk
+	size      int
 	// isClean means that the file ends at size and that its name is durable.
 	isClean  bool
 	isClosed bool
 }
 
 func openStorage(fileSystem vfs.FS, seeds []string, logger *slog.Logger) (*storage, error) {
-	s := &storage{fs: fileSystem}
+	s := &storage{fs: fileSystem, semaphore: make(chan struct{}, 1)}
 	s.log.Store(new(newLogState(snapshot{membership: membership{Voters: seeds}})))
 	data, err := vfs.ReadFile(fileSystem, logName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -61,11 +62,15 @@ func openStorage(fileSystem vfs.FS, seeds []string, logger *slog.Logger) (*stora
 	return s, nil
 }
 
+func (s *storage) lock() { s.semaphore <- struct{}{} }
+
+func (s *storage) unlock() { <-s.semaphore }
+
 func (s *storage) getLog() logState { return *s.log.Load() }
 
 func (s *storage) close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	file := s.file
 	s.file, s.isClosed = nil, true
 	if file == nil {
@@ -76,8 +81,8 @@ func (s *storage) close() error {
 
 // appendMessages makes a batch of MsgStorageAppend durable with at most one sync.
 func (s *storage) appendMessages(messages []*pb.Message) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	log := s.getLog()
 	r := record{hardState: log.hardState}
 	for _, message := range messages {
@@ -100,8 +105,8 @@ func isMembershipChange(entry *pb.Entry) bool { return entry.GetType() == pb.Ent
 
 // append makes r durable. It skips the entries that the snapshot already covers.
 func (s *storage) append(r record) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	for len(r.entries) > 0 && r.entries[0].GetIndex() <= s.getLog().snapshot.Index {
 		r.entries = r.entries[1:]
 	}
@@ -121,8 +126,9 @@ func (s *storage) appendLocked(r record) error {
 	}
 	frame := appendFrame(nil, s.size, r.encode())
 	if err := writeAndSync(s.file, frame, s.size); err != nil {
+		// After a failed sync the frame is readable but may never become durable, so a restart must not find it.
 		s.isClean = false
-		return err
+		return errors.Join(err, s.cleanLocked())
 	}
 	s.size += len(frame)
 	s.log.Store(&log)
@@ -149,8 +155,8 @@ func (s *storage) cleanLocked() error {
 
 // replace atomically replaces the whole log. After an error the log is either the old or the new one.
 func (s *storage) replace(start snapshot, r record) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	return s.replaceLocked(start, r)
 }
 
@@ -172,8 +178,8 @@ func (s *storage) compact(start snapshot) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	previous := s.getLog()
 	if !previous.contains(start.position) || start.Index < previous.snapshot.Index {
 		s.discardDraft(draft) // A peer's log has been installed meanwhile.
@@ -242,8 +248,8 @@ func (s *storage) publishLocked(draft draftFile, r record, log logState) error {
 
 // readSnapshot returns the log together with its snapshot's data.
 func (s *storage) readSnapshot() (logState, snapshot, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock()
+	defer s.unlock()
 	log := s.getLog()
 	if log.snapshot.Index == 0 {
 		return log, log.snapshot, nil
