@@ -13,6 +13,8 @@ import (
 const (
 	// hedgeDelay is how long a shard has before the batch also goes to another, if the budget allows.
 	hedgeDelay = 15 * time.Millisecond
+	// hedgeDelayPerByte allows for the transfer and write of a large batch, at 50 MB/s.
+	hedgeDelayPerByte = 20 * time.Nanosecond
 	// A hedge needs no budget after stallTimeout if the sequencer has committed nothing, or else after attemptTimeout.
 	stallTimeout   = 200 * time.Millisecond
 	attemptTimeout = 2 * time.Second
@@ -71,7 +73,7 @@ func (w *Writer) commitBatch(ctx context.Context, batch groupBatch) error {
 		return c.failOver()
 	}
 	c.recordStart(shard, now)
-	c.hedgeTimer.Reset(hedgeDelay)
+	c.hedgeTimer.Reset(hedgeDelay + c.getTransferTime())
 	first := c.appendTo(shard)
 	switch {
 	case !c.hedgeTimer.Stop():
@@ -87,6 +89,10 @@ func (w *Writer) commitBatch(ctx context.Context, batch groupBatch) error {
 		w.commits.Put(c)
 	}
 	return nil
+}
+
+func (c *commit) getTransferTime() time.Duration {
+	return time.Duration(len(c.batch.encoded)) * hedgeDelayPerByte
 }
 
 func (c *commit) appendTo(shard *catalog.Shard) outcome {
@@ -117,9 +123,6 @@ func (c *commit) failOver() error {
 				c.recordSuccess(result.shard)
 				return nil
 			}
-			if failure.GetCode(result.err) == failure.TooLarge {
-				return result.err
-			}
 			c.recordFailure(result)
 		case <-c.ctx.Done():
 			return failure.Errorf(failure.Unavailable, "append to group %d: %w", c.batch.group, c.ctx.Err())
@@ -142,11 +145,11 @@ func (c *commit) startNextAttempt() {
 		if !pending.isPending {
 			continue
 		}
-		age := now.Sub(pending.startTime)
+		age := now.Sub(pending.startTime) - c.getTransferTime()
 		if age < hedgeDelay {
 			return
 		}
-		isTimedOut := age >= attemptTimeout || age >= stallTimeout && w.getHealth(pending.shard).commitCount.Load() == pending.commitCount
+		isTimedOut := age >= attemptTimeout || age >= stallTimeout && c.isSequencerStalled(pending)
 		isHedge, areAllTimedOut = true, areAllTimedOut && isTimedOut
 		areAllStalled = areAllStalled && (isTimedOut || !w.checkSequencer(generation, pending.shard))
 	}
@@ -210,15 +213,24 @@ func (c *commit) recordFailure(result outcome) {
 	}
 }
 
-// recordSuccess suspects the sequencers that a later attempt has overtaken, and refunds the hedge that did so.
+// recordSuccess suspects the sequencers that a later attempt has overtaken, and refunds the hedge that did so. When
+// all shards are slow, a hedge also wins by chance, so a slow winner counts only against a sequencer that is stalled.
 func (c *commit) recordSuccess(shard *catalog.Shard) {
 	winner := c.findAttempt(shard)
+	wasFast, wasUseful := time.Since(winner.startTime) < hedgeDelay+c.getTransferTime(), false
 	for _, other := range c.attempts {
-		if other.isPending && other.startTime.Before(winner.startTime) && other.shard.Replicas[0] != shard.Replicas[0] {
+		isOvertaken := other.isPending && other.startTime.Before(winner.startTime) && other.shard.Replicas[0] != shard.Replicas[0]
+		if isOvertaken && (wasFast || c.isSequencerStalled(other)) {
 			c.writer.suspectSequencer(other.shard, "a hedge overtook it")
+			wasUseful = true
 		}
 	}
-	if winner.usedBudget {
+	if wasUseful && winner.usedBudget {
 		c.writer.hedgeBudget.addCredit(hedgeCost)
 	}
+}
+
+// isSequencerStalled reports whether the attempt's sequencer has committed none of this writer's batches since its start.
+func (c *commit) isSequencerStalled(pending attempt) bool {
+	return c.writer.getHealth(pending.shard).commitCount.Load() == pending.commitCount
 }

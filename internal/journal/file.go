@@ -65,28 +65,29 @@ func listShardFiles(fileSystem vfs.FS) (shards []row.ShardID, err error) {
 	return shards, err
 }
 
-// encodeHeader returns the header with the checkpoint in both slots.
-func (f *shardFile) encodeHeader() []byte {
+// encodeHeader returns the header with checkpoint in both slots.
+func (f *shardFile) encodeHeader(checkpoint uint32) []byte {
 	order := binary.LittleEndian
 	header := order.AppendUint32(append(f.scratch[:0], fileMagic...), formatVersion)
-	header = order.AppendUint32(order.AppendUint64(header, uint64(f.shard)), f.checkpoint)
+	header = order.AppendUint32(order.AppendUint64(header, uint64(f.shard)), checkpoint)
 	header = order.AppendUint32(header, computeChecksum(header))
 	return append(header, header[fileIdentitySize:]...)
 }
 
-// decodeHeader sets hasHeader and checkpoint from the valid slots.
+// decodeHeader sets hasHeader, checkpoint and nextSlot from the valid slots.
 func (f *shardFile) decodeHeader(header []byte) error {
 	order := binary.LittleEndian
 	identity := slices.Clip(header[:fileIdentitySize])
-	for slot := range slices.Chunk(header[fileIdentitySize:], slotSize) {
+	for slotIndex := range int64(2) {
+		slot := header[fileIdentitySize+slotIndex*slotSize:]
 		if string(identity[:4]) != fileMagic || order.Uint32(slot[4:]) != computeChecksum(append(identity, slot[:4]...)) {
 			continue
 		}
 		if version := order.Uint32(identity[4:]); version != formatVersion {
 			return fmt.Errorf("%w %d", errUnsupportedVersion, version)
 		}
-		if row.ShardID(order.Uint64(identity[8:])) == f.shard {
-			f.hasHeader, f.checkpoint = true, max(f.checkpoint, order.Uint32(slot))
+		if checkpoint := order.Uint32(slot); row.ShardID(order.Uint64(identity[8:])) == f.shard && checkpoint >= f.checkpoint {
+			f.hasHeader, f.checkpoint, f.nextSlot = true, checkpoint, 1-slotIndex
 		}
 	}
 	return nil
@@ -101,7 +102,7 @@ func (f *shardFile) writeHeader() error {
 		}
 		f.handle.Store(&handle)
 	}
-	err := f.writeDurably(f.encodeHeader(), 0)
+	err := f.writeDurably(f.encodeHeader(f.checkpoint), 0)
 	f.hasHeader = f.hasHeader || err == nil
 	return err
 }
@@ -123,9 +124,12 @@ func (f *shardFile) writeRecords(records []byte, startByte int64, length uint32)
 	}
 	// The checkpoint follows the sync, so it never overstates, and needs no sync of its own. Slots alternate, so that
 	// a failed write leaves one valid.
+	slot := f.encodeHeader(length)[fileHeaderSize-slotSize:]
+	if _, err := (*f.handle.Load()).WriteAt(slot, fileIdentitySize+f.nextSlot*slotSize); err != nil {
+		return err
+	}
 	f.checkpoint, f.nextSlot = length, 1-f.nextSlot
-	_, err := (*f.handle.Load()).WriteAt(f.encodeHeader()[fileHeaderSize-slotSize:], fileIdentitySize+f.nextSlot*slotSize)
-	return err
+	return nil
 }
 
 // readAt returns the number of bytes that it could read into buffer. It fails only if the file is closed.

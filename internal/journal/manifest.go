@@ -31,7 +31,7 @@ type manifest struct {
 	shards []row.ShardID
 }
 
-// RecordStart must be called before a process asks the catalog for its incarnation. If the process is killed before
+// RecordStart must be called just before a process asks the catalog for its incarnation. If the process is killed before
 // Open, the next one then knows that the skipped incarnation wrote nothing, and does not suspect an old disk.
 func RecordStart(fileSystem vfs.FS) error {
 	stored, err := readManifest(fileSystem)

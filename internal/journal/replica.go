@@ -108,6 +108,15 @@ func (r *replica) getBufferedLocked(from, to uint32) []byte {
 	return r.buffer[r.accepted.getStartByte(from)-bufferStart : r.accepted.getStartByte(to)-bufferStart]
 }
 
+// growBuffer makes room for size more bytes. A busy buffer is consumed from its front, so with the growth factor of
+// append each byte would be allocated five times.
+func growBuffer(buffer []byte, size int) []byte {
+	if size += len(buffer); size > cap(buffer) {
+		return append(make([]byte, 0, size+min(3*size, maxUnsentBytes)), buffer...)
+	}
+	return buffer
+}
+
 // trimBufferLocked drops the records that neither the disk nor a follower needs from memory.
 func (r *replica) trimBufferLocked() {
 	startByte, isShared := r.accepted.getStartByte(r.acknowledgedLength), r.isFlushing
@@ -158,7 +167,7 @@ func (r *replica) acceptRecords(ctx context.Context, shard *catalog.Shard, from 
 	end := from
 	err := visitRecords(records, r.getPosition(from), func(next record) error {
 		if end++; next.position.Offset == r.accepted.getLength() {
-			r.buffer = append(r.buffer, next.encoded...)
+			r.buffer = append(growBuffer(r.buffer, len(next.encoded)), next.encoded...)
 			r.accepted = r.accepted.appendEntry(r.id, next.header, len(next.encoded))
 		}
 		return nil

@@ -75,7 +75,7 @@ func (s *sequencer) appendBatch(ctx context.Context, batch []byte) (length uint3
 		return 0, failure.Errorf(failure.Unavailable, "sequencer of shard %d cannot reach a quorum of replicas", r.id)
 	}
 	if len(batch) > 0 {
-		r.buffer = appendRecord(slices.Grow(r.buffer, recordHeaderSize+len(batch)), r.getPosition(r.accepted.getLength()), batch)
+		r.buffer = appendRecord(growBuffer(r.buffer, recordHeaderSize+len(batch)), r.getPosition(r.accepted.getLength()), batch)
 		r.accepted = r.accepted.appendEntry(r.id, header, recordHeaderSize+len(batch))
 		r.startFlushLocked(s.shard)
 		for index := range s.followers {

@@ -105,6 +105,11 @@ func Open(config Config) (*Store, error) {
 	for _, id := range stored.shards {
 		s.manifest.isDurable[id] = true
 	}
+	// A node with a full disk still serves what it has. It acknowledges nothing until it has written the manifest.
+	if err := s.manifest.writeManifest(); err != nil {
+		s.Logger.Error("cannot write the journal manifest", "error", err)
+		s.markFailing()
+	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(files, stored.shards...)))) {
 		r := newReplica(s, id, false)
 		r.needsRecovery.Store(true)
@@ -114,11 +119,6 @@ func Open(config Config) (*Store, error) {
 		} else if err != nil {
 			s.Logger.Warn("journal recovery is deferred until the shard is used", "shard", id, "error", err)
 		}
-	}
-	// A node with a full disk still serves what it has. It acknowledges nothing until it has written the manifest.
-	if err := s.manifest.writeManifest(); err != nil {
-		s.Logger.Error("cannot write the journal manifest", "error", err)
-		s.markFailing()
 	}
 	s.registerHandlers()
 	return s, nil

@@ -1,0 +1,45 @@
+package journal
+
+import (
+	"context"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// These expose single protocol steps, so that tests can script their order.
+
+const (
+	FileHeaderSize   = fileHeaderSize
+	RecordHeaderSize = recordHeaderSize
+	MaxUnsentBytes   = maxUnsentBytes
+	ManifestName     = manifestName
+)
+
+func FormatFileName(shard row.ShardID) string { return formatFileName(shard) }
+
+func (c *Client) FenceReplica(ctx context.Context, node row.NodeID, shard *catalog.Shard) (uint32, error) {
+	response, err := callNode(ctx, c, fenceMethod, node, shard)
+	if err != nil {
+		return 0, err
+	}
+	return response.Prefix.Length, nil
+}
+
+func (c *Client) Replicate(ctx context.Context, node row.NodeID, shard *catalog.Shard, offset uint32, batch []byte) error {
+	records := appendRecord(nil, row.Position{Shard: shard.ID, Offset: offset}, batch)
+	_, err := callNode(ctx, c, replicateMethod, node, &dataMessage{Shard: *shard, Offset: offset, Data: records})
+	return err
+}
+
+func (c *Client) RepairForRead(ctx context.Context, node row.NodeID, shard *catalog.Shard, length uint32) error {
+	_, err := callNode(ctx, c, readRepairMethod, node, &prefixRequest{shard, length})
+	return err
+}
+
+func (s *Store) GetBufferedSize(shard row.ShardID) int {
+	r := s.findReplica(shard)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.buffer)
+}
