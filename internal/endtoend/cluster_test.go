@@ -10,6 +10,7 @@ import (
 
 	"github.com/tovana/tollway/client"
 	"github.com/tovana/tollway/internal/bench"
+	"github.com/tovana/tollway/internal/fleet"
 )
 
 var shortDurations = []string{"--groups", "4", "--seal-interval", "1s", "--journal-retention", "0s", "--pin-timeout", "1s"}
@@ -36,13 +37,20 @@ func TestCommandsAppendQueryAndVerify(t *testing.T) {
 	}
 }
 
-func TestCheckerFindsNoViolationUnderLoad(t *testing.T) {
-	cluster, _ := startCluster(t, 5, shortDurations...)
+// runLoad runs a short, checked load whose pagers are slow enough to see their journals published.
+func runLoad(t *testing.T, cluster *fleet.Cluster) *bench.Report {
+	t.Helper()
 	options := bench.NewOptions(cluster.HTTPAddresses()...)
-	options.GroupCount, options.Duration, options.PageLimit, options.PauseScale = 4, 8*time.Second, 100, 0.05
+	options.GroupCount, options.Duration, options.PageLimit, options.Seed = 4, 10*time.Second, 100, 1
 	options.RowsPerSecond, options.QueriesPerSecond = new(3000.0), new(20.0)
 	report, err := bench.Measure(t.Context(), options)
 	check(t, err)
+	return report
+}
+
+func TestCheckerFindsNoViolationUnderLoad(t *testing.T) {
+	cluster, _ := startCluster(t, 5, shortDurations...)
+	report := runLoad(t, cluster)
 	check(t, report.GetError())
 	if report.AcknowledgedRowCount == 0 || report.Audit.RowCount < report.AcknowledgedRowCount {
 		t.Errorf("audit read %d of %d acknowledged rows", report.Audit.RowCount, report.AcknowledgedRowCount)
