@@ -32,6 +32,8 @@ type cursor struct {
 	Snapshot catalog.Snapshot
 	// FirstGeneration was pinned by the first page. A page needs a generation at least as new as NewestGeneration.
 	FirstGeneration, NewestGeneration uint64
+	// OldestTime is a lower bound on the times of the snapshot's rows in the range.
+	OldestTime int64
 	// Remaining holds the keys that no page has covered yet.
 	Remaining row.Range
 	Gaps      []Gap
@@ -65,7 +67,7 @@ func (c *cursor) encode(key []byte) string {
 	}
 	data := appendUvarints([]byte{cursorVersion}, flags, c.FirstGeneration, c.NewestGeneration, uint64(c.Snapshot.LastShard))
 	data = row.AppendBytes(data, []byte(c.Query.Filter))
-	data = binary.AppendVarint(binary.AppendVarint(data, c.Query.Start), c.Query.End)
+	data = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(data, c.Query.Start), c.Query.End), c.OldestTime)
 	data = appendKey(appendKey(data, c.Remaining.Low, 0), c.Remaining.High, 0)
 	data = appendUvarints(data, uint64(len(c.Query.Groups)), uint64(len(c.Snapshot.Frontiers)), uint64(len(c.Gaps)))
 	for _, group := range c.Query.Groups {
@@ -98,6 +100,7 @@ func decodeCursor(encoded string, key []byte) (cursor, error) {
 		Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),
 		Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,
 	}
+	c.OldestTime = reader.ReadVarint()
 	c.Remaining = row.Range{Low: readKey(reader, 0), High: readKey(reader, 0)}
 	groupCount, frontierCount, gapCount := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	for ; groupCount > 0 && !reader.Failed; groupCount-- {

@@ -75,7 +75,7 @@ type outcome[R response] struct {
 func dispatch[R response](
 	ctx context.Context, x *execution, sources []*source, call func(ctx context.Context, address string, sources []*source) (R, error),
 ) (replies []reply[R], err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	states := make(map[*source]*progress, len(sources))
 	for _, pending := range sources {

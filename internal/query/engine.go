@@ -26,8 +26,9 @@ const (
 	MaxPageBytes = 16 << 20
 
 	// pageBudget is the time after which a scan returns a short page with its progress.
-	pageBudget  = 800 * time.Millisecond
-	pageTimeout = 30 * time.Second
+	pageBudget = 800 * time.Millisecond
+	// roundTimeout bounds the wait for one round of calls to replicas.
+	roundTimeout = 30 * time.Second
 	// catalogTimeout bounds a wait for the catalog leader, and frontierTimeout one for a quorum of each shard.
 	catalogTimeout  = 5 * time.Second
 	frontierTimeout = 5 * time.Second
@@ -170,8 +171,6 @@ func runCursor[T any](ctx context.Context, e *Engine, encodedCursor string, read
 // readWithRetries restarts a read on the latest generation when sources fail, since they can have been reclaimed
 // or moved. A source that fails although the latest generation names it is an error or, if allowed, a gap.
 func readWithRetries[T any](ctx context.Context, run execution, read func(context.Context, *execution) (*T, error)) (*T, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
 	run.skipped = map[string]bool{}
 	for hasRetried := false; ; hasRetried = true {
 		run.cursor.NewestGeneration = run.generation.Number

@@ -106,8 +106,7 @@ func (l matchList) MarshalBinary() ([]byte, error) {
 func (l *matchList) UnmarshalBinary(data []byte) error {
 	*l = make(matchList, 0, len(data)/16)
 	return readList(data, func(reader *row.Reader, key row.Key) {
-		position := row.Position{Shard: row.ShardID(reader.ReadUvarint()), Offset: uint32(reader.ReadUvarint())}
-		*l = append(*l, segment.Match{Key: key, Position: position, Source: int(reader.ReadUvarint())})
+		*l = append(*l, segment.Match{Key: key, Position: readPosition(reader), Source: int(reader.ReadUvarint())})
 	})
 }
 
@@ -135,6 +134,10 @@ func readKey(reader *row.Reader, baseTime int64) row.Key {
 		Node:     row.NodeID(reader.ReadUvarint()),
 		Index:    uint32(reader.ReadUvarint()),
 	}
+}
+
+func readPosition(reader *row.Reader) row.Position {
+	return row.Position{Shard: row.ShardID(reader.ReadUvarint()), Offset: uint32(reader.ReadUvarint())}
 }
 
 func appendUvarints(dst []byte, numbers ...uint64) []byte {

@@ -13,8 +13,12 @@ import (
 	"github.com/tovana/tollway/internal/store"
 )
 
-// expectedRowBytes sizes the buffer of a fetch.
-const expectedRowBytes = 768
+const (
+	// expectedRowBytes sizes the buffer of a fetch.
+	expectedRowBytes = 768
+	// yieldRows is the number of fetched rows between two yields.
+	yieldRows = 64
+)
 
 // replica answers coordinators' scans and fetches from the node's own files.
 type replica struct {
@@ -31,6 +35,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 	r.encoders.New = func() any { return &row.JSONEncoder{} }
 	scanMethod.Handle(files.Endpoint, r.handleScan)
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
+	countMethod.Handle(files.Endpoint, r.handleCount)
 	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r.indexes.evictContinuously
 }
@@ -156,7 +161,7 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 			start := len(response.Rows)
 			response.Rows = encoder.Append(response.Rows, name.Group, fetched)
 			lengths = append(lengths, uint32(len(response.Rows)-start))
-			if len(lengths)%64 == 0 {
+			if len(lengths)%yieldRows == 0 {
 				s.task.Yield()
 			}
 			return len(response.Rows) <= request.MaxBytes

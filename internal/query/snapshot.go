@@ -74,6 +74,6 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 	}
 	slices.SortFunc(x.cursor.Snapshot.Frontiers, row.Position.Compare)
 	// The snapshot has no row before oldestTime, so the floor can pass that stretch without making a cursor Gone.
-	x.cursor.Remaining = clampRange(x.cursor.Remaining, oldestTime)
+	x.cursor.OldestTime, x.cursor.Remaining = oldestTime, clampRange(x.cursor.Remaining, oldestTime)
 	return nil
 }

@@ -35,6 +35,7 @@ type Server struct {
 func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("POST /api/v1/append", Handler(s.handleAppend))
 	mux.Handle("POST /api/v1/query", Handler(s.handleQuery))
+	mux.Handle("POST /api/v1/count", Handler(s.handleCount))
 	mux.Handle("GET /api/v1/catalog", Handler(s.handleCatalog))
 }
 

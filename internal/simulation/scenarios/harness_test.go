@@ -1,12 +1,14 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path"
@@ -164,11 +166,12 @@ func getSequence(first, end int) (numbers []int) {
 
 // pager reads one query page by page, and checks the order of its rows.
 type pager struct {
-	h       *harness
-	query   client.Query
-	page    *client.Page
-	rows    []client.Row
-	numbers []int
+	h           *harness
+	query       client.Query
+	firstCursor string
+	page        *client.Page
+	rows        []client.Row
+	numbers     []int
 }
 
 func (h *harness) startQuery(nodeIndex int, query client.Query) *pager {
@@ -198,7 +201,7 @@ func (p *pager) addPage(page *client.Page, err error) error {
 		number, _ := text.Int64()
 		p.rows, p.numbers = append(p.rows, decoded), append(p.numbers, int(number))
 	}
-	p.page = page
+	p.page, p.firstCursor = page, cmp.Or(p.firstCursor, page.NextCursor)
 	return nil
 }
 
@@ -225,6 +228,28 @@ func (p *pager) expectNumbers(expected []int) {
 	}
 	if !slices.Equal(actual, expected) || p.page.Incomplete {
 		p.h.Fatalf("query %+v returned %v with gaps %v, expected %v", p.query, actual, p.page.Gaps, expected)
+	}
+	p.expectCount()
+}
+
+// expectCount checks a count of the pager's snapshot against the rows that it has read.
+func (p *pager) expectCount() {
+	p.h.Helper()
+	if p.firstCursor == "" || p.h.options.Config.Retention < time.Hour { // The first rows can be past retention by now.
+		return
+	}
+	expected, actual := map[string]int64{}, map[string]int64{}
+	breakdown := client.Breakdown{Interval: time.Second, By: "node"}
+	for _, read := range p.rows {
+		expected[fmt.Sprint(read.Time.Unix(), " ", read.Node)]++
+	}
+	count, err := p.h.getClient(p.h.getRunningIndex()).CountCursor(p.h.Context(), p.firstCursor, breakdown)
+	p.h.check(err)
+	for _, bucket := range count.Buckets {
+		actual[fmt.Sprint(bucket.Start.Unix(), " ", string(bucket.Value))] = bucket.Count
+	}
+	if count.Total != int64(len(p.rows)) || !maps.Equal(actual, expected) {
+		p.h.Fatalf("count of query %+v is %d in %v, expected %d in %v", p.query, count.Total, actual, len(p.rows), expected)
 	}
 }
 

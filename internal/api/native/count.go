@@ -1,0 +1,81 @@
+package native
+
+import (
+	"encoding/json"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/query"
+)
+
+type countRequest struct {
+	// Limit is accepted and ignored, so that the body of a query can be counted as it is.
+	queryRequest
+	Bucket json.RawMessage `json:"bucket"`
+	By     string          `json:"by"`
+}
+
+type countResponse struct {
+	Total      int64         `json:"total"`
+	Buckets    []countBucket `json:"buckets"`
+	Generation uint64        `json:"generation"`
+	Incomplete bool          `json:"incomplete"`
+	Gaps       []gap         `json:"gaps"`
+}
+
+type countBucket struct {
+	*timeRange
+	Value json.RawMessage `json:"value,omitempty"`
+	Count int64           `json:"count"`
+}
+
+func (s *Server) handleCount(w http.ResponseWriter, r *http.Request) error {
+	var request countRequest
+	if err := ReadJSON(r, &request); err != nil {
+		return err
+	}
+	parsed, err := request.getQuery()
+	if err != nil {
+		return err
+	}
+	breakdown := query.Breakdown{By: request.By}
+	if breakdown.Interval, err = parseInterval(request.Bucket); err != nil {
+		return err
+	}
+	var count *query.Count
+	if request.Cursor != nil {
+		count, err = s.Engine.CountCursor(r.Context(), *request.Cursor, breakdown)
+	} else {
+		count, err = s.Engine.CountQuery(r.Context(), parsed, breakdown)
+	}
+	if err != nil {
+		return err
+	}
+	response := countResponse{count.Total, make([]countBucket, len(count.Buckets)), count.Generation, len(count.Gaps) > 0, convertGaps(count.Gaps)}
+	for index, bucket := range count.Buckets {
+		if response.Buckets[index] = (countBucket{nil, json.RawMessage(bucket.Value), bucket.Count}); breakdown.Interval > 0 {
+			response.Buckets[index].timeRange = new(newTimeRange(bucket.Start, bucket.Start+min(breakdown.Interval-1, math.MaxInt64-max(bucket.Start, 0))))
+		}
+	}
+	return WriteJSON(w, response)
+}
+
+// parseInterval reads a duration such as "1m", or nanoseconds. It returns 0 if there is none.
+func parseInterval(raw json.RawMessage) (int64, error) {
+	text := strings.Trim(string(raw), `"`)
+	if text == "" || text == "null" {
+		return 0, nil
+	}
+	if _, err := strconv.Atoi(text); err == nil {
+		text += "ns"
+	}
+	interval, err := time.ParseDuration(text)
+	if err != nil || interval <= 0 {
+		return 0, failure.Errorf(failure.InvalidRequest, `bucket is %s, expected a positive duration such as "1m" or "24h"`, raw)
+	}
+	return int64(interval), nil
+}
