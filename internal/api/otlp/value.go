@@ -39,7 +39,13 @@ var (
 func (d *decoder) addFields(record *row.Record, m *message) {
 	for numbers := m.present; numbers != 0; numbers &= numbers - 1 {
 		field := m.schema.byNumber[numbers.getFirst()]
-		values, kind := d.appendField(record.Values, m, field, 0)
+		var values []byte
+		var kind row.Kind
+		if location := &m.fields[field.number]; !field.isRepeated && !m.duplicated.contains(field.number) { // saves two calls
+			values, kind = d.appendValue(record.Values, field, location.scalar, m.data[location.start:location.end], 0)
+		} else {
+			values, kind = d.appendField(record.Values, m, field, 0)
+		}
 		if name := getStoredName(field, values[len(record.Values):]); name != nil {
 			record.Shape, record.Values = row.AppendBytes(append(record.Shape, byte(row.SectionTop), byte(kind)), name), values
 		}

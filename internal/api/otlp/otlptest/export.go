@@ -41,8 +41,8 @@ var ExpectedRows = []string{
 	`signal=span name=charge duration_ns=100000000 provider=acme .parent_span_id:*`,
 	`signal=metric name=orders value=7 region=west`,
 	`signal=metric name=temperature value=-0.5`,
-	`signal=metric name=latency`,
-	`signal=metric name=latency.exponential`,
+	`signal=metric name=latency .metric_type=histogram .unit=s .count=1 .sum=0.25 .exemplars:*`,
+	`signal=metric name=latency.exponential .metric_type=exponential_histogram .count=1 .positive:*`,
 }
 
 // Export sends the rows of ExpectedRows, with the given service.name, to address (host:port). It returns once the
