@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
@@ -79,10 +80,12 @@ func appendDictionary(dst []byte, d *definitionSet, encoder *column.Encoder) []b
 	for _, shared := range d.shared {
 		records = row.AppendBytes(binary.AppendUvarint(records, uint64(shared.shapeCode)), shared.values)
 	}
-	for _, count := range [...]int{len(d.shapes), len(d.shared), len(d.origins)} {
+	for _, count := range [...]int{len(d.shapes), len(d.shared), len(d.origins), len(records)} {
 		dst = binary.AppendUvarint(dst, uint64(count))
 	}
-	dst = encoder.AppendBytes(dst, records)
+	for chunk := range slices.Chunk(records, column.MaxStreamSize) {
+		dst = encoder.AppendBytes(dst, chunk)
+	}
 	numbers := make([]uint64, len(d.origins))
 	for _, property := range originProperties {
 		for index := range d.origins {
@@ -101,7 +104,11 @@ func decodeDictionary(encoded []byte) *dictionary {
 	d.shapes = make([]row.Shape, decoder.ReadCount(math.MaxUint16))
 	d.shared = make([]sharedRecord, decoder.ReadCount(math.MaxUint16))
 	d.origins = make([]origin, decoder.ReadCount(math.MaxUint16))
+	recordSize := decoder.ReadCount(math.MaxInt32)
 	records := row.Reader{Rest: decoder.ReadByteStream()}
+	for len(records.Rest) < recordSize && !decoder.Failed {
+		records.Rest = append(records.Rest, decoder.ReadByteStream()...)
+	}
 	d.memorySize = len(records.Rest) + definitionOverhead*(len(d.shapes)+len(d.shared)+len(d.origins))
 	for code := range d.shapes {
 		if d.shapes[code] = records.ReadBytes(); !d.shapes[code].IsValid() {

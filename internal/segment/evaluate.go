@@ -91,8 +91,10 @@ type predicateMatcher struct {
 	// sharedVerdicts is indexed by shared code. It is empty if no shared record of the dictionary can match.
 	sharedVerdicts []verdict
 
-	block   *block
-	columns []columnMatcher
+	block *block
+	// rowCount counts the rows of block that have been given to the matcher.
+	rowCount int
+	columns  []columnMatcher
 	// shapes is indexed like block.shapes, and runs holds their runs of the predicate's field.
 	shapes []shapeMatcher
 	runs   []valueRun
@@ -100,12 +102,11 @@ type predicateMatcher struct {
 
 type columnMatcher struct {
 	columnIndex int
-	canMatch    bool
-	// values is loaded on first use.
-	values      *column.Column
-	verdicts    []verdict
-	isSearched  bool
-	testedCount int
+	// canMatch is false if no value can match. values and verdicts are set if the kind can.
+	canMatch   bool
+	values     *column.Column
+	verdicts   []verdict
+	isSearched bool
 }
 
 type shapeMatcher struct {
@@ -116,7 +117,16 @@ type shapeMatcher struct {
 }
 
 func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
-	m.bindBlock(reader)
+	m.bindDictionary(reader.dictionary)
+	if err := m.bindBlock(reader); err != nil {
+		return nil, err
+	}
+	if !m.searchColumns(reader, len(rows)) && len(m.sharedVerdicts) == 0 {
+		if expected {
+			return rows[:0], nil
+		}
+		return rows, nil
+	}
 	selected, b := rows[:0], reader.block
 	for _, rowIndex := range rows {
 		isMatch, isSharedShadowed := false, false
@@ -128,21 +138,17 @@ func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expecte
 			}
 			for _, run := range shape.runs {
 				c := &m.columns[run.columnIndex]
-				if c.values == nil {
-					if err := c.loadValues(reader); err != nil {
-						return nil, err
-					}
-				}
 				entryIndex := c.values.GetEntryIndex(run.start + uint32(layout.rank))
 				if c.verdicts[entryIndex] == verdictUnknown {
-					m.testEntry(reader, c, entryIndex, b.times[rowIndex], len(rows))
+					value := c.values.GetEntry(entryIndex, b.times[rowIndex], &m.buffer)
+					c.verdicts[entryIndex] = newVerdict(m.Matches(value))
+					reader.pacer.AddWork(20 + 4*len(value.Data))
 				}
 				if isMatch = c.verdicts[entryIndex] == verdictTrue; isMatch {
 					break
 				}
 			}
 			isSharedShadowed = shape.isSharedShadowed
-			reader.pacer.AddWork(2 * len(shape.runs))
 		}
 		if !isMatch && !isSharedShadowed && len(m.sharedVerdicts) > 0 {
 			code := uint32(b.originCodes[rowIndex])
@@ -158,7 +164,7 @@ func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expecte
 			selected = append(selected, rowIndex)
 		}
 	}
-	reader.pacer.AddWork(3 * len(rows))
+	reader.pacer.AddWork(8 * len(rows))
 	return selected, nil
 }
 
@@ -174,31 +180,45 @@ func (m *predicateMatcher) isSharedField(f field) bool {
 		f.section == row.SectionResource && (m.Scope == filter.ScopeResource || m.Scope == filter.ScopeBare))
 }
 
-func (m *predicateMatcher) bindBlock(reader *partReader) {
-	if d := reader.dictionary; m.dictionary != d {
-		verdictCount := 0
-		if m.Scope == filter.ScopeNode {
-			verdictCount = len(d.origins)
-		} else if slices.ContainsFunc(d.sharedFields, m.isSharedField) {
-			verdictCount = len(d.shared)
-		}
-		m.dictionary, m.sharedVerdicts = d, resize(m.sharedVerdicts, verdictCount)
-		clear(m.sharedVerdicts)
-	}
-	if m.block == reader.block {
+func (m *predicateMatcher) bindDictionary(d *dictionary) {
+	if m.dictionary == d {
 		return
 	}
-	m.block, m.columns, m.runs = reader.block, m.columns[:0], m.runs[:0]
+	verdictCount := 0
+	if m.Scope == filter.ScopeNode {
+		verdictCount = len(d.origins)
+	} else if slices.ContainsFunc(d.sharedFields, m.isSharedField) {
+		verdictCount = len(d.shared)
+	}
+	m.dictionary, m.sharedVerdicts = d, resize(m.sharedVerdicts, verdictCount)
+	clear(m.sharedVerdicts)
+}
+
+// bindBlock loads the columns of the predicate's field, if the reader has moved to another block.
+func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
+	if m.block == reader.block {
+		return nil
+	}
+	m.block, m.rowCount, m.columns, m.runs = reader.block, 0, m.columns[:0], m.runs[:0]
 	for columnIndex := range m.block.columns {
-		if f := reader.getField(columnIndex); m.isOwnField(f) {
-			_, canMatch := m.GetRequiredTokens(f.kind)
-			m.columns = append(m.columns, columnMatcher{columnIndex: columnIndex, canMatch: canMatch})
+		f := reader.getField(columnIndex)
+		if !m.isOwnField(f) {
+			continue
 		}
+		c := columnMatcher{columnIndex: columnIndex}
+		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
+			if c.values, err = reader.loadColumn(columnIndex); err != nil {
+				return err
+			}
+			c.verdicts = make([]verdict, c.values.EntryCount)
+		}
+		m.columns = append(m.columns, c)
 	}
 	if reader.pacer.AddWork(5 * len(m.block.columns)); len(m.columns) > 0 {
 		m.shapes = resize(m.shapes, len(m.block.shapes))
 		clear(m.shapes)
 	}
+	return nil
 }
 
 func (m *predicateMatcher) bindShape(shapeIndex uint16) {
@@ -215,32 +235,24 @@ func (m *predicateMatcher) bindShape(shapeIndex uint16) {
 	shape.runs, shape.isBound = m.runs[start:], true
 }
 
-func (c *columnMatcher) loadValues(reader *partReader) (err error) {
-	if c.values, err = reader.loadColumn(c.columnIndex); err == nil {
-		c.verdicts = make([]verdict, c.values.EntryCount)
-	}
-	return err
-}
-
-// testEntry sets the verdict of an entry. If rowCount shows that much of the column is needed, it first rules out
-// the entries without the required literal in one search.
-func (m *predicateMatcher) testEntry(reader *partReader, c *columnMatcher, entryIndex uint32, rowTime int64, rowCount int) {
-	if !c.isSearched && literalSearchRatio*(c.testedCount+rowCount) >= len(c.verdicts) {
-		c.isSearched = true
-		if literal := m.GetRequiredLiteral(); len(literal) > 0 && c.values.Kind == row.KindString {
-			for index := range c.verdicts {
-				c.verdicts[index] = verdictFalse
+// searchColumns rules out the entries that lack the required literal, in one search of each column of which enough
+// is needed with rowCount more rows. It reports whether any column can still match.
+func (m *predicateMatcher) searchColumns(reader *partReader, rowCount int) (canMatch bool) {
+	m.rowCount += rowCount
+	literal := m.GetRequiredLiteral()
+	for index := range m.columns {
+		c := &m.columns[index]
+		if c.canMatch && !c.isSearched && len(literal) > 0 && c.values.Kind == row.KindString && literalSearchRatio*m.rowCount >= len(c.verdicts) {
+			c.isSearched, c.canMatch = true, false
+			for entryIndex := range c.verdicts {
+				c.verdicts[entryIndex] = verdictFalse
 			}
-			c.values.FindLiteral(literal, func(index uint32) { c.verdicts[index] = verdictUnknown })
-			if reader.pacer.AddWork(c.values.GetMemorySize() / 4); c.verdicts[entryIndex] == verdictFalse {
-				return
-			}
+			c.values.FindLiteral(literal, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
+			reader.pacer.AddWork(c.values.GetMemorySize() / 4)
 		}
+		canMatch = canMatch || c.canMatch
 	}
-	value := c.values.GetEntry(entryIndex, rowTime, &m.buffer)
-	c.verdicts[entryIndex] = newVerdict(m.Matches(value))
-	c.testedCount++
-	reader.pacer.AddWork(20 + 4*len(value.Data))
+	return canMatch
 }
 
 // testShared tests the shared record with the code, or for ScopeNode the origin with the code.

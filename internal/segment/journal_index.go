@@ -111,7 +111,7 @@ func (x *JournalIndex) addBatch(offset uint32, batch []byte) error {
 func (x *JournalIndex) publishPendingLocked() {
 	run := x.pending
 	x.runs, x.pending = append(x.runs, run), newJournalRun(x.shard, run.end)
-	for tierWeight := finalRunWeight; tierWeight > 1; tierWeight /= mergeFanIn {
+	for tierWeight := finalRunWeight; tierWeight > mergeFanIn; tierWeight /= mergeFanIn {
 		start, weight := len(x.runs)-1, run.weight
 		for start > 0 && x.runs[start-1].weight < tierWeight {
 			start, weight = start-1, weight+x.runs[start-1].weight

@@ -18,6 +18,8 @@ type partReader struct {
 	block      *block
 	blockIndex int
 	dictionary *dictionary
+	// foundRow is the last result of findRow.
+	foundRow int
 }
 
 func (r *partReader) getCacheKey(f *frame) cacheKey {
@@ -135,9 +137,17 @@ func (r *partReader) readRow(rowIndex int, values []byte) (codedRow, error) {
 // findRow returns the index of the first row of the current block whose key is at least key, or the row count.
 func (r *partReader) findRow(key row.Key) int {
 	times := r.block.times
-	return sort.Search(len(times), func(rowIndex int) bool {
+	// Fetch mostly asks for a neighbor of the previous row.
+	for _, rowIndex := range [...]int{r.foundRow - 1, r.foundRow + 1} {
+		if rowIndex > 0 && rowIndex < len(times) && times[rowIndex] == key.Time && times[rowIndex-1] < key.Time && r.getKey(rowIndex) == key {
+			r.foundRow = rowIndex
+			return rowIndex
+		}
+	}
+	r.foundRow = sort.Search(len(times), func(rowIndex int) bool {
 		return times[rowIndex] > key.Time || times[rowIndex] == key.Time && r.getKey(rowIndex).Compare(key) >= 0
 	})
+	return r.foundRow
 }
 
 // findBlock returns the index of the first block whose last key is at least key, or the block count. The index has

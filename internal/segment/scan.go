@@ -3,6 +3,7 @@ package segment
 import (
 	"container/heap"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -103,6 +104,9 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 		if c.hasMatch {
 			if c.bound != lastBound || keyCount == 0 {
 				lastBound, keyCount = c.bound, keyCount+1
+			}
+			if len(result.Matches) == cap(result.Matches) {
+				result.Matches = slices.Grow(result.Matches, max(len(result.Matches), min(s.Limit, 16*len(result.Matches))))
 			}
 			result.Matches = append(result.Matches, c.takeMatch(s))
 			isFinished = isFinished || keyCount == s.Limit

@@ -14,6 +14,13 @@ import (
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
+const (
+	// maxDictionaryCodes leaves room in 16-bit codes for the definitions of one more block.
+	maxDictionaryCodes = 1 << 15
+	// maxRepeatedSizePerRow is the size of repeated definitions above which dictionaries grow.
+	maxRepeatedSizePerRow = 512
+)
+
 // geometry holds the sizes at which a block or a dictionary ends.
 type geometry struct {
 	blockRows, blockSize, dictionarySize int
@@ -45,7 +52,7 @@ type partWriter struct {
 	// The current block.
 	layout                           layout
 	values                           []byte
-	valueEnds                        []int
+	rows                             []codedRow
 	times                            []int64
 	indexes, shapeCodes, originCodes []uint64
 	spans                            []column.Span
@@ -66,16 +73,8 @@ func writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer *pacing.Pacer) 
 	w.summarizer.info = catalog.PartInfo{}
 	w.summarizer.setDefinitions(&buffer.definitions, pacer)
 	w.file = append(w.file[:0], fileHeader...)
-	for order := buffer.sortRows(pacer); len(order) > 0; {
-		w.dictionary, w.fields = definitionSet{}, fieldTable{}
-		w.translator.reset(&buffer.definitions, &w.dictionary)
-		for len(order) > 0 && w.dictionary.size < w.dictionarySize {
-			order = w.gatherRows(buffer, order)
-			if err := w.writeBlock(); err != nil {
-				return nil, catalog.PartInfo{}, err
-			}
-		}
-		w.writeDictionary()
+	if err := w.writeFrames(buffer); err != nil {
+		return nil, catalog.PartInfo{}, err
 	}
 	info := w.summarizer.info
 	w.file, info.MetadataHash = w.metadata.appendTrailer(w.file)
@@ -83,31 +82,64 @@ func writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer *pacing.Pacer) 
 	return slices.Clone(w.file), info, nil
 }
 
+func (w *partWriter) writeFrames(buffer *rowBuffer) error {
+	definitionSize := 0
+	for order := buffer.sortRows(w.pacer); len(order) > 0; {
+		w.dictionary, w.fields = definitionSet{}, fieldTable{}
+		w.translator.reset(&buffer.definitions, &w.dictionary)
+		for len(order) > 0 && w.dictionary.size < w.dictionarySize && len(w.dictionary.origins)+len(w.dictionary.shapes) < maxDictionaryCodes {
+			order = w.gatherRows(buffer, order)
+			if err := w.writeBlock(); err != nil {
+				return err
+			}
+		}
+		w.writeDictionary()
+		// If the definitions in use at one time do not fit, each dictionary repeats them for a few rows.
+		if definitionSize += w.dictionary.size; definitionSize > buffer.size+maxRepeatedSizePerRow*(buffer.rowCount-len(order)) {
+			w.dictionarySize = 2 * w.dictionary.size
+		}
+	}
+	return nil
+}
+
 // release drops the references to the caller's memory and returns the writer to the pool.
 func (w *partWriter) release() {
 	w.pacer, w.encoder.Pacer, w.metadata.pacer, w.translator.source = nil, nil, nil, nil
+	clear(w.rows[:cap(w.rows)])
+	w.dictionary, w.fields = definitionSet{}, fieldTable{}
 	writerPool.Put(w)
 }
 
 // gatherRows copies the leading rows of order into the current block, and returns the rest.
 func (w *partWriter) gatherRows(buffer *rowBuffer, order []uint64) []uint64 {
-	w.values, w.valueEnds, w.times = w.values[:0], w.valueEnds[:0], w.times[:0]
-	w.indexes, w.shapeCodes, w.originCodes = w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
-	sizeLimit := w.dictionary.size + w.blockSize
-	for _, rowNumber := range order[:min(len(order), w.blockRows)] {
-		r := buffer.getRow(rowNumber)
-		w.summarizer.addRow(r)
-		w.values = append(w.values, r.values...)
-		w.valueEnds = append(w.valueEnds, len(w.values))
-		w.times = append(w.times, r.time)
-		w.indexes = append(w.indexes, uint64(r.index))
+	// The rows are scattered in memory. Each pass is a short loop, so that its cache misses overlap.
+	w.rows = resize(w.rows, min(len(order), w.blockRows))
+	for rowIndex := range w.rows {
+		w.rows[rowIndex] = *buffer.getRow(order[rowIndex])
+	}
+	w.times, w.indexes, w.shapeCodes, w.originCodes = w.times[:0], w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
+	valueSize, sizeLimit := 0, w.dictionary.size+w.blockSize
+	for rowIndex := 0; rowIndex < len(w.rows) && valueSize+w.dictionary.size < sizeLimit; rowIndex++ {
+		r := &w.rows[rowIndex]
+		w.times, w.indexes = append(w.times, r.time), append(w.indexes, uint64(r.index))
 		w.shapeCodes = append(w.shapeCodes, uint64(w.translator.translateShape(r.shapeCode)))
 		w.originCodes = append(w.originCodes, uint64(w.translator.translateOrigin(r.originCode)))
-		if w.pacer.AddWork(100 + len(r.values)/4); len(w.values)+w.dictionary.size >= sizeLimit {
-			break
-		}
+		valueSize += len(r.values)
 	}
-	return order[len(w.times):]
+	w.pacer.AddWork(40 * len(w.times))
+	w.rows, w.values = w.rows[:len(w.times)], resize(w.values, valueSize+16) // The encoder loads short values as whole words.
+	rest := w.values
+	for rowIndex := range w.rows {
+		r := &w.rows[rowIndex]
+		size := copy(rest, r.values)
+		r.values, rest = rest[:size], rest[size:]
+	}
+	w.pacer.AddWork(valueSize / 2)
+	for rowIndex := range w.rows {
+		w.summarizer.addRow(&w.rows[rowIndex])
+	}
+	w.pacer.AddWork(30 * len(w.rows))
+	return order[len(w.rows):]
 }
 
 func (w *partWriter) writeBlock() error {
@@ -144,8 +176,8 @@ func (w *partWriter) splitRows() bool {
 	w.spans = resize(w.spans, w.layout.valueCount)
 	spans, start := w.spans, 0
 	for rowIndex, layout := range w.layout.rows {
-		end, runs := w.valueEnds[rowIndex], w.layout.shapes[layout.shapeIndex].runs
-		rest := w.values[start:end]
+		rest, runs := w.rows[rowIndex].values, w.layout.shapes[layout.shapeIndex].runs
+		end := start + len(rest)
 		for _, run := range runs {
 			data, next, ok := row.CutBytes(rest)
 			if rest = next; !ok {

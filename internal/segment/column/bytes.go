@@ -77,7 +77,8 @@ func (e *Encoder) compressZstd(data []byte) (err error) {
 func (d *Decoder) ReadByteStream() []byte {
 	codec := d.ReadCount(codecZstd)
 	if codec == codecRaw {
-		return slices.Clone(d.ReadBytes())
+		raw := d.ReadBytes()
+		return append(make([]byte, 0, len(raw)+16), raw...) // The spare capacity is for appendShort.
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
 	data := make([]byte, 0, size+decodeMargin)

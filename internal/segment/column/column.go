@@ -19,6 +19,12 @@ const (
 // maxDictionaryValues is the largest column for which a dictionary is tried, so that codes fit in 16 bits.
 const maxDictionaryValues = math.MaxUint16 - 1
 
+// FindLiteral estimates byte frequencies from sampleCount samples of sampleLength bytes.
+const (
+	sampleCount  = 32
+	sampleLength = 64
+)
+
 // Column holds the values of one field in one block. Each value refers to an entry: in a dictionary column by a
 // code, and otherwise by its own index.
 type Column struct {
@@ -57,12 +63,22 @@ func (c *Column) GetEntry(entryIndex uint32, rowTime int64, buffer *[binary.MaxV
 func (c *Column) AppendValue(dst []byte, valueIndex uint32, rowTime int64) []byte {
 	entryIndex := c.GetEntryIndex(valueIndex)
 	if c.representation < entriesNumbers {
-		return row.AppendBytes(dst, c.getBytes(entryIndex))
+		data := c.getBytes(entryIndex)
+		return appendShort(binary.AppendUvarint(dst, uint64(len(data))), data)
 	}
 	start := len(dst)
 	dst = c.appendNumber(append(dst, 0), entryIndex, rowTime)
 	dst[start] = byte(len(dst) - start - 1)
 	return dst
+}
+
+// appendShort is append, without a call if data is short. It may overwrite the spare capacity of dst.
+func appendShort(dst, data []byte) []byte {
+	if len(data) <= 16 && cap(data) >= 16 && cap(dst)-len(dst) >= 16 {
+		*(*[16]byte)(dst[len(dst):cap(dst)]) = [16]byte(data[:16])
+		return dst[:len(dst)+len(data)]
+	}
+	return append(dst, data...)
 }
 
 func (c *Column) getBytes(entryIndex uint32) []byte {
@@ -105,16 +121,29 @@ func (c *Column) GetBounds() (low, high float64) {
 // FindLiteral calls visit, in ascending order, for each entry of a KindString column that contains literal, which
 // must not be empty.
 func (c *Column) FindLiteral(literal []byte, visit func(entryIndex uint32)) {
+	// bytes.Index is fast only while the first byte is rare, so it looks for the suffix that starts with the rarest.
+	var counts [256]int
+	for offset := 0; offset < len(c.data); offset += max(sampleLength, len(c.data)/sampleCount) {
+		for _, sampled := range c.data[offset:min(offset+sampleLength, len(c.data))] {
+			counts[sampled]++
+		}
+	}
+	suffix := literal
+	for index, candidate := range literal {
+		if counts[candidate] < counts[suffix[0]] {
+			suffix = literal[index:]
+		}
+	}
 	for entryIndex := uint32(0); ; entryIndex++ {
 		start := c.offsets[entryIndex]
-		distance := bytes.Index(c.data[start:], literal)
+		distance := bytes.Index(c.data[start:], suffix)
 		if distance < 0 {
 			return
 		}
 		for start += uint32(distance); c.offsets[entryIndex+1] <= start; {
 			entryIndex++
 		}
-		if int(start)+len(literal) <= int(c.offsets[entryIndex+1]-c.terminatorSize) {
+		if bytes.Contains(c.getBytes(entryIndex), literal) {
 			visit(entryIndex)
 		}
 	}

@@ -7,6 +7,7 @@ package tokenindex
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,83 +19,69 @@ const (
 	frameBits = 20
 	frameMask = 1<<frameBits - 1
 	// MaxFrameCount is the number of frames that an index can distinguish.
-	MaxFrameCount  = frameMask
-	pairsPerPage   = 1024
-	minSetSize     = 256
-	pacingInterval = 1 << 14
+	MaxFrameCount   = frameMask
+	pairsPerPage    = 1024
+	recentPairCount = 1 << 15
+	pacingInterval  = 1 << 14
 )
 
-// Builder collects the tokens of ascending frames. The zero value is ready.
+// Builder collects the tokens of frames. The zero value is ready.
 type Builder struct {
 	// pairs holds the high bits of each token above the frame index plus 1.
 	pairs []uint64
-	// set is a hash set of the current frame's pairs. A slot that holds another frame's pair is free.
-	set        []uint64
-	frameTag   uint64
-	frameStart int
+	// recent is a direct-mapped cache of pairs, which drops most repeats without a branch. Sorting drops the rest.
+	recent *[recentPairCount]uint64
 }
 
 // Reset empties the builder and keeps its buffers.
 func (b *Builder) Reset() {
-	b.set = b.set[:min(len(b.set), minSetSize)]
-	clear(b.set)
-	b.pairs, b.frameTag, b.frameStart = b.pairs[:0], 0, 0
+	if len(b.pairs) >= recentPairCount/8 {
+		clear(b.recent[:])
+	} else {
+		for _, pair := range b.pairs {
+			b.recent[pair>>frameBits%recentPairCount] = 0
+		}
+	}
+	b.pairs = b.pairs[:0]
 }
 
 // AddTokens records that the frame holds each of tokens combined with salt by exclusive or.
 func (b *Builder) AddTokens(frameIndex int, salt uint64, tokens []uint64) {
-	if tag := uint64(frameIndex + 1); tag != b.frameTag {
-		b.frameTag, b.frameStart = tag, len(b.pairs)
+	if b.recent == nil {
+		b.recent = new([recentPairCount]uint64)
 	}
-	for 3*(len(b.pairs)-b.frameStart+len(tokens)) > len(b.set) {
-		b.growSet()
+	if cap(b.pairs)-len(b.pairs) < len(tokens) {
+		b.pairs = slices.Grow(b.pairs, len(b.pairs)+len(tokens))
 	}
-	b.insertPairs(salt, tokens)
-}
-
-func (b *Builder) insertPairs(salt uint64, tokens []uint64) {
-	set, pairs, tag, mask := b.set, b.pairs, b.frameTag, uint64(len(b.set)-1)
+	count, recent, pairs := len(b.pairs), b.recent, b.pairs[:cap(b.pairs)]
 	for _, token := range tokens {
-		pair := (token^salt)&^frameMask | tag
-		for slot := pair >> frameBits & mask; set[slot] != pair; slot = (slot + 1) & mask {
-			if set[slot]&frameMask != tag {
-				set[slot], pairs = pair, append(pairs, pair)
-				break
-			}
-		}
+		pair := (token^salt)&^frameMask | uint64(frameIndex+1)
+		cached := &recent[pair>>frameBits%recentPairCount]
+		difference := *cached ^ pair
+		*cached, pairs[count] = pair, pair
+		count += int((difference | -difference) >> 63)
 	}
-	b.pairs = pairs
-}
-
-func (b *Builder) growSet() {
-	if size := max(minSetSize, 2*len(b.set)); size <= cap(b.set) {
-		b.set = b.set[:size]
-		clear(b.set)
-	} else {
-		b.set = make([]uint64, size)
-	}
-	current := b.pairs[b.frameStart:]
-	b.pairs = b.pairs[:b.frameStart]
-	b.insertPairs(0, current)
+	b.pairs = pairs[:count]
 }
 
 // AppendPages appends the pages to dst and returns their table. The probability that a lookup reports a frame
-// without the token is about 2^-precision for each frame. The builder must be reset afterwards.
+// without the token is about 2^-precision for each frame. It resets the builder.
 func (b *Builder) AppendPages(dst []byte, frameCount int, precision uint8, pacer *pacing.Pacer) ([]byte, Table) {
-	table := Table{Precision: precision, FrameCount: uint64(frameCount)}
-	pageCount := uint64(len(b.pairs)+pairsPerPage-1) / pairsPerPage
+	pairs, table := b.pairs, Table{Precision: precision, FrameCount: uint64(frameCount)}
+	b.Reset()
+	pageCount := uint64(len(pairs)+pairsPerPage-1) / pairsPerPage
 	if pageCount == 0 {
 		return dst, table
 	}
-	table.SlotsPerPage = uint64(len(b.pairs))<<precision/(pageCount*table.FrameCount) + 1
-	for index, pair := range b.pairs {
-		b.pairs[index] = getSlot(pair, pageCount*table.SlotsPerPage)*table.FrameCount + pair&frameMask - 1
+	table.SlotsPerPage = uint64(len(pairs))<<precision/(pageCount*table.FrameCount) + 1
+	for index, pair := range pairs {
+		pairs[index] = getSlot(pair, pageCount*table.SlotsPerPage)*table.FrameCount + pair&frameMask - 1
 		if index%pacingInterval == 0 {
-			pacer.AddWork(2 * min(pacingInterval, len(b.pairs)))
+			pacer.AddWork(2 * min(pacingInterval, len(pairs)))
 		}
 	}
 	pageWidth := table.SlotsPerPage * table.FrameCount
-	values := radix.Sort(b.pairs, 0, bits.Len64(pageCount*pageWidth), pacer)
+	values := radix.Sort(pairs, 0, bits.Len64(pageCount*pageWidth), pacer)
 	tableStart := len(dst)
 	for page := range pageCount {
 		pageStart := len(dst)
@@ -111,7 +98,7 @@ func appendPage(dst []byte, values []uint64, next, end uint64, precision uint8) 
 	var pending, pendingCount uint64
 	for ; len(values) > 0 && values[0] < end; values = values[1:] {
 		if values[0] < next {
-			continue // Two tokens of one frame share a slot.
+			continue // The pair is repeated, or shares its slot with another of the frame.
 		}
 		gap := values[0] - next
 		next = values[0] + 1

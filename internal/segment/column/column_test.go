@@ -1,0 +1,88 @@
+package column
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+func TestIntegersRoundTrip(t *testing.T) {
+	random, encoder := rand.New(rand.NewPCG(1, 1)), Encoder{Pacer: new(pacing.Pacer)}
+	for name, test := range map[string]struct {
+		generate      func(index uint64) uint64
+		maxBitsPerRow int
+	}{
+		"constant":     {func(uint64) uint64 { return 1 << 63 }, 0},
+		"progression":  {func(index uint64) uint64 { return 1e18 - 15e9*index }, 0},
+		"milliseconds": {func(uint64) uint64 { return 1e18 + 1e6*random.Uint64N(256) }, 8},
+		"skewed":       {func(uint64) uint64 { return uint64(random.ExpFloat64()) }, 2},
+		"extremes":     {func(uint64) uint64 { return []uint64{0, math.MaxInt64, 1 << 63, math.MaxUint64}[random.IntN(4)] }, 64},
+		"random":       {func(uint64) uint64 { return random.Uint64() }, 64},
+	} {
+		for _, count := range []int{1, 2, 3, 63, 64, 65, 4096, 300_000} {
+			numbers := make([]uint64, count)
+			for index := range numbers {
+				numbers[index] = test.generate(uint64(index))
+			}
+			encoded := encoder.AppendIntegers(nil, numbers)
+			decoder := NewDecoder(encoded)
+			if !slices.Equal(decoder.ReadIntegers(count), numbers) || !decoder.IsComplete() {
+				t.Errorf("%d %s numbers do not round-trip", count, name)
+			}
+			if decoder.Release(); count == 4096 && len(encoded) > 64+count*test.maxBitsPerRow/8 {
+				t.Errorf("%d %s numbers take %d bytes, expected %d bits each", count, name, len(encoded), test.maxBitsPerRow)
+			}
+		}
+	}
+}
+
+// FuzzColumn treats its input both as comma-separated values to round-trip, and as an encoded column.
+func FuzzColumn(f *testing.F) {
+	var text, fixed []byte
+	for number := range 300 {
+		text, fixed = fmt.Appendf(text, "row %d,", number%200), fmt.Appendf(fixed, "%08d,", number*number)
+	}
+	for kind := range row.KindMap + 1 {
+		for _, input := range [][]byte{text, fixed[:len(fixed)-1], []byte("a,,a\x00,a"), bytes.Repeat([]byte("\x05,"), 40)[:79]} {
+			f.Add(input, uint8(kind), kind%2 == 0)
+		}
+	}
+	encoder := Encoder{Pacer: new(pacing.Pacer)}
+	f.Fuzz(func(t *testing.T, input []byte, kindNumber uint8, isFast bool) {
+		kind, values := row.Kind(kindNumber)%(row.KindMap+1), bytes.Split(input, []byte(","))
+		if c := Decode(input, kind, 100); c != nil {
+			for valueIndex := range uint32(100) {
+				c.AppendValue(nil, valueIndex, 0)
+			}
+		}
+		var spans []Span
+		var start uint32
+		for _, value := range values {
+			spans, start = append(spans, Span{Start: start, End: start + uint32(len(value))}), start+uint32(len(value))+1
+		}
+		encoder.IsFast = isFast
+		encoded, _ := encoder.AppendColumn(nil, kind, input, spans, []int64{-5})
+		c := Decode(encoded, kind, len(values))
+		for valueIndex, value := range values {
+			if actual := c.AppendValue(nil, uint32(valueIndex), -5); !bytes.Equal(actual, row.AppendBytes(nil, value)) {
+				t.Fatalf("value %d is %q, expected %q", valueIndex, actual, value)
+			}
+		}
+		if literal := values[len(values)/2]; kind == row.KindString && len(literal) > 0 {
+			isFound := make([]bool, c.EntryCount)
+			c.FindLiteral(literal, func(entryIndex uint32) { isFound[entryIndex] = true })
+			for entryIndex, actual := range isFound {
+				if entry := c.GetEntry(uint32(entryIndex), 0, new([binary.MaxVarintLen64]byte)); actual != bytes.Contains(entry.Data, literal) {
+					t.Fatalf("search for %q in %q returned %t", literal, entry.Data, actual)
+				}
+			}
+		}
+	})
+}
