@@ -172,15 +172,16 @@ func (v *Voter) requestCatchUp(p *peer) {
 	}
 	p.isCatchingUp = true
 	v.goroutines.Go(func() {
+		status := raft.SnapshotFinish
 		if err := v.callCatchUp(v.ctx, p.address); err != nil && v.ctx.Err() == nil {
+			status = raft.SnapshotFailure
 			v.logger.Warn("catalog voter failed to catch up", "voter", p.address, "error", err)
 			_ = sleep(v.ctx, electionTicks*tickInterval)
 		}
 		v.post(func() {
 			p.isCatchingUp = false
 			if v.node != nil {
-				// After a failure report Raft probes the follower's log, which is right for either outcome.
-				v.node.ReportSnapshot(getID(p.address), raft.SnapshotFailure)
+				v.node.ReportSnapshot(getID(p.address), status)
 			}
 		})
 	})
