@@ -65,7 +65,7 @@ func (s *sampler) takeSample(ctx context.Context) {
 	for node := range nodeMetrics {
 		scrapes.Go(func() {
 			s.client.sendCall(ctx, call{endpoint: &s.client.queryEndpoints[node], path: "/metrics"}, func(response *history.Response) {
-				nodeMetrics[node] = parseMetrics(response.Body)
+				nodeMetrics[node] = ParseMetrics(response.Body)
 			})
 		})
 	}
@@ -92,8 +92,9 @@ func (s *sampler) takeSample(ctx context.Context) {
 	s.samples = append(s.samples, sample)
 }
 
-// parseMetrics sums, by name, the samples of Prometheus text that has no timestamps.
-func parseMetrics(text []byte) map[string]float64 {
+// ParseMetrics sums, by name, the samples of Prometheus text that has no timestamps. A sample with labels is
+// also stored under its name and labels, as written.
+func ParseMetrics(text []byte) map[string]float64 {
 	metrics := map[string]float64{}
 	for line := range bytes.Lines(text) {
 		line = bytes.TrimSpace(line)
@@ -101,8 +102,12 @@ func parseMetrics(text []byte) map[string]float64 {
 		if nameEnd <= 0 || line[0] == '#' {
 			continue
 		}
-		if value, err := strconv.ParseFloat(string(line[bytes.LastIndexByte(line, ' ')+1:]), 64); err == nil {
+		seriesEnd := bytes.LastIndexByte(line, ' ')
+		if value, err := strconv.ParseFloat(string(line[seriesEnd+1:]), 64); err == nil {
 			metrics[string(line[:nameEnd])] += value
+			if seriesEnd > nameEnd {
+				metrics[string(line[:seriesEnd])] = value
+			}
 		}
 	}
 	return metrics

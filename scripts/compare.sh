@@ -1,0 +1,53 @@
+#!/usr/bin/env bash
+# Starts three Tollway nodes and VictoriaLogs on the same cores, and runs `tollway compare` with the given arguments.
+# docs/bench.md describes the environment variables.
+set -euo pipefail
+
+server_cores=${SERVER_CORES:-0-3}
+driver_cores=${DRIVER_CORES:-4-7}
+base_port=${BASE_PORT:-7400}
+peer_address=127.0.0.1:$((base_port + 30))
+peer_binary=${PEER_BINARY:-$(command -v victoria-logs || true)}
+work_directory=$(mktemp -d)
+server_pids=()
+
+stop_servers() {
+	if ((${#server_pids[@]})); then
+		kill "${server_pids[@]}" 2>/dev/null || true
+		wait
+	fi
+	rm -rf "$work_directory"
+}
+trap stop_servers EXIT
+
+# start_server NAME READY_TEXT COMMAND... returns once the output of COMMAND has READY_TEXT.
+start_server() {
+	local name=$1 ready_text=$2 log_file=$work_directory/$1.log
+	shift 2
+	taskset -c "$server_cores" "$@" >"$log_file" 2>&1 &
+	server_pids+=($!)
+	for _ in {1..1200}; do
+		grep -qs "$ready_text" "$log_file" && return
+		kill -0 $! 2>/dev/null || break
+		sleep 0.1
+	done
+	echo "$name exited or was not ready within 120 s:" >&2
+	tail "$log_file" >&2
+	exit 1
+}
+
+go build -C "$(dirname "$0")/.." -o "$work_directory/tollway" ./cmd/tollway
+if [[ $peer_binary == install ]]; then
+	GOBIN=$work_directory go install github.com/VictoriaMetrics/VictoriaLogs/app/victoria-logs@v1.52.2
+	peer_binary=$work_directory/victoria-logs
+fi
+
+start_server tollway '^Ready' "${TOLLWAY_BINARY:-$work_directory/tollway}" up --nodes 3 --base-port "$base_port" \
+	--data-dir "$work_directory/cluster"
+arguments=(--addresses "127.0.0.1:$base_port,127.0.0.1:$((base_port + 10)),127.0.0.1:$((base_port + 20))")
+if [[ -n $peer_binary && $peer_binary != none ]]; then
+	start_server peer 'started server at' "$peer_binary" -httpListenAddr "$peer_address" \
+		-storageDataPath "$work_directory/peer" -search.maxQueryDuration 10m -http.disableResponseCompression
+	arguments+=(--peer-address "$peer_address")
+fi
+taskset -c "$driver_cores" "$work_directory/tollway" compare "${arguments[@]}" "$@"
