@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// electionTicks makes a follower campaign after 400 to 750 ms without a leader.
+	// electionTicks makes a follower campaign after 8 to 15 ticks without a leader.
 	electionTicks = 8
 	// stalledWriteTicks is how long a leader waits for its own disk before it hands over.
 	stalledWriteTicks    = 40
@@ -20,7 +21,8 @@ const (
 
 // runLoop drives Raft and applies committed entries. It waits for the disk only while there is no RawNode.
 func (v *Voter) runLoop() {
-	ticker := time.NewTicker(tickInterval)
+	// Voters that start together would otherwise tick in phase, and split the vote more often.
+	ticker := time.NewTicker(tickInterval - rand.N(tickInterval/10))
 	defer ticker.Stop()
 	for {
 		var ticks <-chan time.Time
@@ -119,7 +121,9 @@ func (v *Voter) stopNode() {
 	v.node, v.queuedWrites = nil, nil
 	v.publishStatus()
 	if v.activeWrites != nil {
-		<-v.writeResults // Nothing is acknowledged, so the outcome is irrelevant.
+		if err := <-v.writeResults; err != nil { // Either way, nothing is acknowledged.
+			v.metrics.diskErrors.Inc()
+		}
 		v.activeWrites = nil
 	}
 }

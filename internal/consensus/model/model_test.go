@@ -1,0 +1,58 @@
+//go:build !race
+
+// The search runs on one goroutine, so the race detector would only slow it.
+
+package model
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var isDeep = flag.Bool("deep", false, "also check the bounds that take about a minute")
+
+func TestRulesAreSafe(t *testing.T) {
+	bounds := []Options{
+		{VoterCount: 3, CampaignCount: 2, RestartCount: 1},
+		{VoterCount: 5, CampaignCount: 2, RestartCount: 1, IsReduced: true},
+	}
+	if *isDeep {
+		bounds = append(bounds,
+			Options{VoterCount: 3, CampaignCount: 3, RestartCount: 1},
+			Options{VoterCount: 3, CampaignCount: 2, RestartCount: 2},
+			Options{VoterCount: 5, CampaignCount: 2, RestartCount: 1},
+		)
+	}
+	for _, options := range bounds {
+		t.Run(fmt.Sprintf("%+v", options), func(t *testing.T) {
+			t.Parallel()
+			stateCount, err := Check(options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%d states", stateCount)
+		})
+	}
+}
+
+func TestEachRuleIsNecessary(t *testing.T) {
+	for _, options := range []Options{
+		{Omitted: RuleAdmission, VoterCount: 3},
+		{Omitted: RuleBootEntry, VoterCount: 3},
+		{Omitted: RuleColdQuorum, VoterCount: 3},
+		{Omitted: RuleLogCopy, VoterCount: 3},
+		{Omitted: RuleTermFence, VoterCount: 5, IsReduced: true},
+		{Omitted: RuleNonce, VoterCount: 5, IsReduced: true},
+	} {
+		t.Run(string(options.Omitted), func(t *testing.T) {
+			t.Parallel()
+			options.CampaignCount, options.RestartCount = 2, 1
+			stateCount, err := Check(options)
+			if err == nil {
+				t.Fatalf("none of %d states is unsafe, expected a violation", stateCount)
+			}
+			t.Logf("%d states; %v", stateCount, err)
+		})
+	}
+}
