@@ -228,6 +228,7 @@ func (f *fixture) truncateFile(id row.NodeID, size int64) {
 func (f *fixture) failOperation(id row.NodeID, failing memfs.Op) {
 	f.Nodes[id].FS.SetHook(func(op memfs.Op, _ string) error {
 		if op == failing {
+			time.Sleep(time.Millisecond) // Replication that runs in parallel finishes first.
 			return syscall.ENOSPC
 		}
 		return nil

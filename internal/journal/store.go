@@ -102,6 +102,9 @@ func Open(config Config) (*Store, error) {
 		}),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, name := range []string{probeName, probeName + ".tmp"} {
+		_ = config.FS.Remove(name) // It exists only if a crash interrupted a probe.
+	}
 	for _, id := range stored.shards {
 		s.manifest.isDurable[id] = true
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/journal"
@@ -135,6 +136,7 @@ func (c *Cluster) Start(id row.NodeID) {
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", id, err)
 	}
+	synctest.Wait() // Peers notice that their connections to the previous process were reset.
 }
 
 // Kill ends the nodes' processes. Unsynced writes stay in their page caches.
