@@ -1,18 +1,22 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
 const (
-	identityFile    = "identity.json"
-	identityVersion = 1
+	identityFile       = "identity.json"
+	identityVersion    = 1
+	identityRetryDelay = time.Second
 )
 
 // identity names the owner of a data directory. File IDs mean nothing in another cluster or on another node, whose
@@ -41,10 +45,19 @@ func readIdentity(files vfs.FS) (stored identity, err error) {
 	return stored, nil
 }
 
-func writeIdentity(files vfs.FS, clusterID string, node row.NodeID) error {
-	content, err := json.Marshal(identity{identityVersion, clusterID, node})
+// storeIdentity retries until ctx ends, so that a node whose disk is full starts by itself once there is space.
+func (n *node) storeIdentity(ctx context.Context, clusterID string, id row.NodeID) error {
+	content, err := json.Marshal(identity{identityVersion, clusterID, id})
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFileAtomically(files, identityFile, append(content, '\n'))
+	for {
+		if err = vfs.WriteFileAtomically(n.FS, identityFile, append(content, '\n')); err == nil {
+			return nil
+		}
+		n.Logger.Error("cannot write the identity file; the node waits for its disk", "error", err)
+		if !schedule.Sleep(ctx, identityRetryDelay) {
+			return err
+		}
+	}
 }

@@ -102,14 +102,21 @@ func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
 	if settings.GroupCount != n.GroupCount {
 		return self, fmt.Errorf("groups is %d, but the cluster was created with %d", n.GroupCount, settings.GroupCount)
 	}
+	// A new disk is claimed before the join, so that no shard is placed on a node that waits for its disk to work.
+	id := cmp.Or(n.ID, stored.NodeID)
+	if stored.ClusterID == "" {
+		if err := n.storeIdentity(ctx, settings.ClusterID, id); err != nil {
+			return self, err
+		}
+	}
 	if err := journal.RecordStart(n.FS); err != nil { // A node with a full disk still serves what it has.
 		n.Logger.Warn("cannot record this start; a crash during the join will look like an old disk", "error", err)
 	}
 	self, err = n.member.Join(ctx, catalog.Join{
-		ID: cmp.Or(n.ID, stored.NodeID), PeerAddress: n.PeerAddress, HTTPAddress: n.HTTPAddress, FailureDomain: n.FailureDomain,
+		ID: id, PeerAddress: n.PeerAddress, HTTPAddress: n.HTTPAddress, FailureDomain: n.FailureDomain,
 	})
-	if err == nil && stored.ClusterID == "" {
-		err = writeIdentity(n.FS, settings.ClusterID, self.Node)
+	if err == nil && id == 0 {
+		err = n.storeIdentity(ctx, settings.ClusterID, self.Node)
 	}
 	return self, err
 }
