@@ -101,7 +101,11 @@ func measure(ctx context.Context, options Options) (_ *Report, err error) {
 			}
 		})
 	}
-	if r.report.Load, err = bench.Measure(ctx, load); r.report.Load == nil {
+	// The load's context has no cause, which would be recorded as the failure of every request in flight.
+	loadCtx, cancelLoad := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelLoad()
+	context.AfterFunc(ctx, cancelLoad)
+	if r.report.Load, err = bench.Measure(loadCtx, load); r.report.Load == nil {
 		return nil, err
 	}
 	return &r.report, context.Cause(ctx)
