@@ -28,7 +28,7 @@ type message struct {
 type fieldLocation struct {
 	// scalar is the last value of a numeric field.
 	scalar uint64
-	// first and end delimit all occurrences. start is the offset of the last payload of a singular field.
+	// first is the offset of the first occurrence's tag. start and end delimit the last occurrence's payload.
 	first, start, end uint32
 }
 
@@ -102,9 +102,6 @@ func (d *decoder) scan(m *message, schema *messageSchema, data []byte) {
 			if present&bit == 0 {
 				location.first = uint32(offset)
 			}
-			if field.isRepeated && tag < 0x80 && wireType == protowire.BytesType {
-				end = skipShortFields(data, end, byte(tag))
-			}
 			duplicated = duplicated&^bit | present&bit
 			present = present&^field.alternatives | bit
 			location.scalar, location.start, location.end = scalar&field.scalarMask, uint32(start), uint32(end)
@@ -115,14 +112,6 @@ func (d *decoder) scan(m *message, schema *messageSchema, data []byte) {
 		offset = end
 	}
 	m.present, m.duplicated = present|schema.alwaysStored, duplicated
-}
-
-// skipShortFields returns the offset after the fields at data[offset:] that have the tag and a one-byte length.
-func skipShortFields(data []byte, offset int, tag byte) int {
-	for offset+1 < len(data) && data[offset] == tag && data[offset+1] < 0x80 && offset+2+int(data[offset+1]) <= len(data) {
-		offset += 2 + int(data[offset+1])
-	}
-	return offset
 }
 
 // getPayload returns the bytes of a singular field.
