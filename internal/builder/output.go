@@ -51,7 +51,7 @@ func (o *output) storePart(ctx context.Context, content []byte, info catalog.Par
 		}
 	}
 	if copyCount < o.build.RequiredCopies || !isVerified {
-		return errors.Join(append(results, fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, o.build.RequiredCopies, isVerified))...)
+		return errors.Join(fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, o.build.RequiredCopies, isVerified), errors.Join(results...))
 	}
 	return nil
 }

@@ -61,16 +61,17 @@ func (m membership) hasQuorum(getQuorum func(voterCount int) int, isCounted func
 
 // newReplacement returns the change that swaps two voters through joint consensus.
 func (m membership) newReplacement(oldAddress, newAddress string) *pb.ConfChangeV2 {
-	voters := slices.Clone(m.Voters)
-	voters[slices.Index(voters, oldAddress)] = newAddress
+	voters := append(slices.Clone(m.Voters), newAddress)
+	changes := []*pb.ConfChangeSingle{{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(getID(newAddress))}}
+	if index := slices.Index(voters, oldAddress); index >= 0 {
+		voters = slices.Delete(voters, index, index+1)
+		changes = append(changes, &pb.ConfChangeSingle{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(getID(oldAddress))})
+	}
 	slices.Sort(voters)
 	return &pb.ConfChangeV2{
 		Transition: pb.ConfChangeTransitionJointImplicit.Enum(),
-		Changes: []*pb.ConfChangeSingle{
-			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(getID(newAddress))},
-			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(getID(oldAddress))},
-		},
-		Context: membership{Voters: voters, Outgoing: m.Voters}.encode(),
+		Changes:    changes,
+		Context:    membership{Voters: voters, Outgoing: m.Voters}.encode(),
 	}
 }
 

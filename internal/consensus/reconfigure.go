@@ -56,7 +56,7 @@ func (v *Voter) startTransfer() error {
 }
 
 // ReplaceVoter makes the running node at newAddress a voter instead of oldAddress, which may be down or the leader.
-// It runs on the leader. After an error the replacement may still complete; repeating the call is safe.
+// An empty oldAddress adds a voter. It runs on the leader. After an error the replacement may still complete; repeating the call is safe.
 func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string) error {
 	var term uint64
 	for isCaughtUp := false; ; {
@@ -71,7 +71,7 @@ func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string)
 			case v.leaderTerm == 0 || term != 0 && term != v.leaderTerm:
 				return v.newNotLeaderError()
 			case isJoint || len(v.storage.getLog().getMemberships()) > 1: // A change is in progress.
-			case !slices.Contains(voters, oldAddress) || slices.Contains(voters, newAddress):
+			case oldAddress != "" && !slices.Contains(voters, oldAddress) || slices.Contains(voters, newAddress):
 				return failure.Errorf(failure.InvalidRequest, "cannot replace %s with %s among the catalog voters %v", oldAddress, newAddress, voters)
 			case !isCaughtUp:
 				needsCatchUp = true
@@ -98,8 +98,8 @@ func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string)
 
 // ForceQuorum makes survivors the only voters, continuing from the most up-to-date of their logs. It runs on one
 // survivor, and all must be up. Commands that only the lost voters held are lost, and those voters must not return
-// with their disks.
-func (v *Voter) ForceQuorum(ctx context.Context, survivors []string) error {
+// with their disks. command, unless nil, is applied before any other can be proposed.
+func (v *Voter) ForceQuorum(ctx context.Context, survivors []string, command []byte) error {
 	survivors = slices.Compact(slices.Sorted(slices.Values(survivors)))
 	if !slices.Contains(survivors, v.address) {
 		return failure.Errorf(failure.InvalidRequest, "survivors %v do not include this node, %s", survivors, v.address)
@@ -123,7 +123,7 @@ func (v *Voter) ForceQuorum(ctx context.Context, survivors []string) error {
 		return err
 	}
 	err = v.runOnLoop(ctx, func() error {
-		if err := v.restartNode(func() error { return v.forceMembership(fetched, survivors) }); err != nil {
+		if err := v.restartNode(func() error { return v.forceMembership(fetched, survivors, command) }); err != nil {
 			return err
 		}
 		return v.node.Campaign()
@@ -140,7 +140,7 @@ func (v *Voter) ForceQuorum(ctx context.Context, survivors []string) error {
 }
 
 // forceMembership commits the whole log, and replaces it with a snapshot in a new term that names voters.
-func (v *Voter) forceMembership(fetched fetchedLog, voters []string) error {
+func (v *Voter) forceMembership(fetched fetchedLog, voters []string, command []byte) error {
 	v.isAdmitted = false // Lifts the restriction of installLog: the fence has deposed every leader.
 	defer v.startAdmission(v.address)
 	if err := v.installLog(fetched); err != nil {
@@ -151,6 +151,9 @@ func (v *Voter) forceMembership(fetched fetchedLog, voters []string) error {
 	}
 	log := v.storage.getLog()
 	v.applyUpTo(log.getLast().Index)
+	if command != nil {
+		v.config.StateMachine.Apply(command)
+	}
 	start := snapshot{position{log.term, v.applied.Index + 1}, membership{Voters: voters}, v.config.StateMachine.Snapshot()()}
 	err := v.storage.replace(start, record{hardState: hardState{start.Term, getID(v.address), start.Index}})
 	v.isAdmitted = err == nil

@@ -81,7 +81,8 @@ func (f *Feed) publish(generation *catalog.Generation, edit *catalog.Edit) {
 	}
 	next := &feedHead{generation: generation, replaced: make(chan struct{})}
 	if edit != nil && generation.Number == previous.generation.Number+1 {
-		next.edits = append(previous.edits[max(0, len(previous.edits)-feedHistoryLength):], *edit)
+		next.edits = previous.edits[max(0, len(previous.edits)-feedHistoryLength):]
+		next.edits = append(next.edits, *edit)
 	}
 	f.head.Store(next)
 	close(previous.replaced)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
@@ -177,6 +178,9 @@ func (s *scheduler) sealShard(ctx context.Context, shard *catalog.Shard) {
 	sealCtx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	result, err := config.Journals.Seal(sealCtx, shard)
+	if ctx.Err() != nil || failure.GetCode(err) == failure.Conflict {
+		return // Leadership has ended, or another seal has won.
+	}
 	if err != nil {
 		config.Logger.Warn("seal failed and will be retried", "group", shard.Group, "shard", shard.ID, "error", err)
 		schedule.Sleep(ctx, time.Second/2)

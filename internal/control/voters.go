@@ -34,6 +34,5 @@ func (m *Member) RecoverQuorum(ctx context.Context, survivors []string) error {
 	}
 	pulls.Wait()
 	recovery := catalog.Edit{Recover: &catalog.Recover{Newest: m.Current(), Time: m.config.Now().UnixNano()}}
-	_ = recovery // PENDING
-	return m.voter.ForceQuorum(ctx, survivors)
+	return m.voter.ForceQuorum(ctx, survivors, encodeVersioned([]catalog.Edit{recovery}))
 }

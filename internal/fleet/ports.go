@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"github.com/tovana/tollway/internal/node"
 )
 
 // Node i listens on basePort + portsPerNode*(i-1) + offset.
@@ -28,13 +30,13 @@ func getAddress(basePort, id, offset int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(basePort+portsPerNode*(id-1)+offset))
 }
 
-// getSeeds returns the peer addresses of the initial voters: the first 5, 3 or 1 nodes.
+// getSeeds returns the peer addresses of the initial voters.
 func getSeeds(basePort, nodeCount int) []string {
-	var seeds []string
-	for index := range min(5, nodeCount-1+nodeCount%2) {
-		seeds = append(seeds, getAddress(basePort, index+1, peerPortOffset))
+	var peers []string
+	for index := range nodeCount {
+		peers = append(peers, getAddress(basePort, index+1, peerPortOffset))
 	}
-	return seeds
+	return node.ChooseSeeds(peers)
 }
 
 // checkPorts returns an error unless every port of the cluster is valid and can be bound.

@@ -62,6 +62,9 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 	defer cancel()
 	for index, frontier := range x.Journals.GetFrontiers(frontierCtx, unsealed) {
 		shard := unsealed[index]
+		if frontier.Err != nil && x.Member.Current().IsShardClosed(shard.Group, shard.ID) {
+			return x.takeSnapshot(ctx, query) // A newer generation needs no frontier of this shard.
+		}
 		if frontier.Err != nil {
 			frontier.Prefix = catalog.Prefix{}
 			gap := catalog.Gap{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Source: catalog.FormatShard(shard.ID), Cause: frontier.Err.Error()}
