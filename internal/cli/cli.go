@@ -37,11 +37,17 @@ type Streams struct {
 type commands struct {
 	Demo    demoCommand    `cmd:"" help:"Start a temporary cluster and page through live data while it is sealed and published."`
 	Up      upCommand      `cmd:"" help:"Run a local cluster in the foreground."`
+	Serve   serveCommand   `cmd:"" help:"Run one node."`
 	Append  appendCommand  `cmd:"" help:"Append rows from JSON Lines files or standard input."`
 	Query   queryCommand   `cmd:"" help:"Print every row that matches a query, from one snapshot."`
 	Catalog catalogCommand `cmd:"" help:"Show the catalog: nodes, sources, pins and gaps."`
+	Admin   adminCommand   `cmd:"" help:"Drain or remove a node, change voters, verify data, or recover a lost quorum."`
 	Bench   benchCommand   `cmd:"" help:"Generate load, measure latency and check every answer."`
+	Compare compareCommand `cmd:"" help:"Measure the efficiency of an empty cluster, side by side with VictoriaLogs."`
+	Chaos   chaosCommand   `cmd:"" help:"Inject faults into a temporary cluster under load, and check every answer."`
 	Version versionCommand `cmd:"" help:"Print the version."`
+
+	ChaosNode chaosNodeCommand `cmd:"" hidden:""`
 }
 
 // Run executes the command in arguments, which exclude the program name, and returns the exit code.
@@ -111,6 +117,6 @@ type clientFlags struct {
 	MaxAttempts int      `default:"10" help:"Attempts per request."`
 }
 
-func (f clientFlags) newClient() (*client.Client, error) {
-	return client.New(f.Address, client.WithMaxAttempts(f.MaxAttempts))
+func (f clientFlags) newClient(options ...client.Option) (*client.Client, error) {
+	return client.New(f.Address, append(options, client.WithMaxAttempts(f.MaxAttempts))...)
 }

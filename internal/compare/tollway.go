@@ -2,7 +2,6 @@ package compare
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
@@ -140,21 +139,11 @@ func (t *tollway) newPager(q query) pager {
 }
 
 func (t *tollway) countRows(ctx context.Context, q query) (int64, error) {
-	body, err := json.Marshal(translateQuery(q))
+	count, err := t.client.Count(ctx, translateQuery(q), client.Breakdown{})
 	if err != nil {
 		return 0, err
 	}
-	body, err = t.nodes[0].readResponse(ctx, "/api/v1/count", http.Header{"Content-Type": {"application/json"}}, body)
-	if err != nil {
-		return 0, err
-	}
-	var response struct {
-		Total *int64 `json:"total"`
-	}
-	if json.Unmarshal(body, &response) != nil || response.Total == nil {
-		return 0, fmt.Errorf("count response %.200q has no total", body)
-	}
-	return *response.Total, nil
+	return count.Total, nil
 }
 
 func (t *tollway) exportRows(ctx context.Context, q query, visit func(rowKey)) error {
