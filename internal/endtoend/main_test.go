@@ -47,11 +47,6 @@ func check(t *testing.T, err error) {
 
 func startCluster(t *testing.T, nodeCount int, serveArguments ...string) (*fleet.Cluster, *client.Client) {
 	t.Helper()
-	return startExecutable(t, executable, nodeCount, serveArguments...)
-}
-
-func startExecutable(t *testing.T, executable string, nodeCount int, serveArguments ...string) (*fleet.Cluster, *client.Client) {
-	t.Helper()
 	basePort, err := fleet.FindFreeBasePort(nodeCount)
 	check(t, err)
 	cluster, err := fleet.Start(t.Context(), fleet.Options{

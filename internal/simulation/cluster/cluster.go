@@ -16,6 +16,7 @@ import (
 
 	"github.com/tovana/tollway/internal/node"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/rpc/memnet"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs/memfs"
@@ -32,6 +33,8 @@ type Options struct {
 	Seed      uint64
 	// Config is the template of each node's configuration. The cluster sets its ID, addresses and seeds.
 	Config node.Config
+	// BeforeStart, unless nil, is called before each start of a node's process.
+	BeforeStart func(*Node)
 }
 
 // NewOptions returns the product's default durations for a small number of groups, with no log output.
@@ -49,18 +52,20 @@ type Cluster struct {
 	// HTTPClient reaches the nodes from a host of its own.
 	HTTPClient *http.Client
 
-	random     *rand.Rand
-	goroutines sync.WaitGroup
-	mutex      sync.Mutex
-	exitErrors error
+	beforeStart func(*Node)
+	random      *rand.Rand
+	goroutines  sync.WaitGroup
+	mutex       sync.Mutex
+	exitErrors  error
 }
 
-// Node is one machine. Disk and Config can be replaced while the node is not running.
+// Node is one machine. Disk, Config and Interceptor can be replaced while the node is not running.
 type Node struct {
-	Name   string
-	URL    string
-	Disk   *memfs.FS
-	Config node.Config
+	Name        string
+	URL         string
+	Disk        *memfs.FS
+	Config      node.Config
+	Interceptor rpc.Interceptor
 	// ClockOffset is added to the node's wall clock, in nanoseconds.
 	ClockOffset atomic.Int64
 
@@ -76,7 +81,7 @@ type process struct {
 
 // Start starts every node, without waiting for readiness.
 func Start(options Options) *Cluster {
-	c := &Cluster{Network: memnet.New(options.Seed), random: rand.New(rand.NewPCG(options.Seed, 0))}
+	c := &Cluster{Network: memnet.New(options.Seed), beforeStart: options.BeforeStart, random: rand.New(rand.NewPCG(options.Seed, 0))}
 	client := c.Network.Host(clientHost)
 	c.HTTPClient = &http.Client{Transport: &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return client.Dial(ctx, address) },
@@ -130,12 +135,15 @@ func (c *Cluster) Close() error {
 
 // Start starts a process on the node's disk.
 func (n *Node) Start() {
+	if n.cluster.beforeStart != nil {
+		n.cluster.beforeStart(n)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{cancel: cancel, exited: make(chan struct{})}
 	n.process = started
 	network, config := n.cluster.Network.Host(n.Name), n.Config
 	environment := node.Environment{
-		FS: n.Disk, PeerNetwork: network, ClientNetwork: network, CoreCount: 2, MemoryBytes: 256 << 20,
+		FS: n.Disk, PeerNetwork: network, ClientNetwork: network, Interceptor: n.Interceptor, CoreCount: 2, MemoryBytes: 256 << 20,
 		Now: func() time.Time { return time.Now().Add(time.Duration(n.ClockOffset.Load())) },
 	}
 	n.cluster.goroutines.Go(func() {

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,12 +12,12 @@ import (
 	"strings"
 )
 
-// patch replaces the one occurrence of oldText in a standard library file, for the guest's build only.
-type patch struct{ file, oldText, newText string }
+// Patch replaces the one occurrence of OldText in File, for one build only. An empty OldText adds the file.
+type Patch struct{ File, OldText, NewText string }
 
 // The wasip1 scheduler is first-in, first-out and never preempts, so without these patches a seed changes few
 // interleavings and no goroutine is ever interrupted between two critical sections. See journal/simulation.md.
-var schedulerPatches = []patch{
+var schedulerPatches = []Patch{
 	// runqget takes a random goroutine instead of the oldest.
 	{"runtime/proc.go", "\n\t\tgp := pp.runq[h%uint32(len(pp.runq))].ptr()\n", `
 		head, chosen := &pp.runq[h%uint32(len(pp.runq))], &pp.runq[(h+cheaprandn(t-h))%uint32(len(pp.runq))]
@@ -44,7 +45,11 @@ func buildGuest(ctx context.Context, packagePath string) ([]byte, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := writeOverlay(ctx, directory)
+	goRoot, err := runGo(ctx, "env", "GOROOT")
+	if err != nil {
+		return nil, err
+	}
+	overlayPath, err := WriteOverlay(directory, filepath.Join(goRoot, "src"), schedulerPatches)
 	if err != nil {
 		return nil, err
 	}
@@ -57,26 +62,26 @@ func buildGuest(ctx context.Context, packagePath string) ([]byte, error) {
 	return os.ReadFile(executablePath)
 }
 
-// writeOverlay writes the patched files to directory, and returns the argument of go build's -overlay flag.
-func writeOverlay(ctx context.Context, directory string) (string, error) {
-	goRoot, err := runGo(ctx, "env", "GOROOT")
-	if err != nil {
-		return "", err
-	}
+// WriteOverlay writes patched copies of files under sourceRoot to directory, and returns the argument of go build's
+// -overlay flag.
+func WriteOverlay(directory, sourceRoot string, patches []Patch) (overlayPath string, err error) {
 	replacements := map[string]string{}
-	for _, p := range schedulerPatches {
-		originalPath := filepath.Join(goRoot, "src", p.file)
-		source, err := os.ReadFile(originalPath)
-		if err != nil {
+	for index, p := range patches {
+		if p.File, err = filepath.Abs(filepath.Join(sourceRoot, p.File)); err != nil {
 			return "", err
 		}
-		if count := bytes.Count(source, []byte(p.oldText)); count != 1 {
-			return "", fmt.Errorf("%s contains %q %d times, expected 1: update schedulerPatches for this Go version",
-				originalPath, p.oldText, count)
+		var source []byte
+		if p.OldText != "" {
+			if source, err = os.ReadFile(cmp.Or(replacements[p.File], p.File)); err != nil {
+				return "", err
+			}
 		}
-		replacements[originalPath] = filepath.Join(directory, filepath.Base(p.file))
-		source = bytes.Replace(source, []byte(p.oldText), []byte(p.newText), 1)
-		if err := os.WriteFile(replacements[originalPath], source, 0o600); err != nil { //nolint:gosec // The base name is a constant.
+		if count := bytes.Count(source, []byte(p.OldText)); count != 1 {
+			return "", fmt.Errorf("%s contains %q %d times, expected 1: update the patch", p.File, p.OldText, count)
+		}
+		replacements[p.File] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
+		source = bytes.Replace(source, []byte(p.OldText), []byte(p.NewText), 1)
+		if err := os.WriteFile(replacements[p.File], source, 0o600); err != nil { //nolint:gosec // The base name is a number.
 			return "", err
 		}
 	}
@@ -84,7 +89,7 @@ func writeOverlay(ctx context.Context, directory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	overlayPath := filepath.Join(directory, "overlay.json")
+	overlayPath = filepath.Join(directory, "overlay.json")
 	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }
 

@@ -84,3 +84,20 @@ func (f *FS) Clone() *FS {
 	}
 	return result
 }
+
+// FlipBit inverts a random bit of a file, also in its durable content, without calling the hook. It returns the offset
+// of the changed byte, or -1 if the file is absent or empty.
+func (f *FS) FlipBit(name string, rng *rand.Rand) (offset int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, node := f.findEntry(name)
+	if node == nil || len(node.visible) == 0 {
+		return -1
+	}
+	offset = rng.IntN(len(node.visible))
+	mask := byte(1) << rng.IntN(8)
+	if node.visible[offset] ^= mask; offset < len(node.durable) {
+		node.durable[offset] ^= mask
+	}
+	return offset
+}
