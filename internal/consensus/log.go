@@ -112,16 +112,20 @@ func (l logState) applyRecord(r record) (logState, error) {
 				return l, err
 			}
 		}
+		if index <= min(l.commit, lastIndex) && !l.contains(getPosition(entry)) {
+			return l, failure.Errorf(failure.Corrupt, "entry %+v contradicts a committed entry", getPosition(entry))
+		}
 		if index <= lastIndex {
 			l.entries = slices.Clip(l.entries[:index-l.base.Index-1])
 		}
 		l.entries = append(l.entries, entry)
 		l.growth += len(entry.Data) + entryOverhead
 	}
+	r.commit = max(r.commit, l.commit)
 	if last := l.getLast(); r.commit > last.Index || r.term < last.Term {
 		return l, failure.Errorf(failure.Corrupt, "commit index %d or term %d contradicts last entry %+v", r.commit, r.term, last)
 	}
-	l.hardState = hardState{r.term, r.vote, max(r.commit, l.commit)}
+	l.hardState = r.hardState
 	return l, nil
 }
 
