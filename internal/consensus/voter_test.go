@@ -285,7 +285,9 @@ func TestForceQuorum(t *testing.T) {
 				for _, index := range survivors {
 					addresses = append(addresses, getTestAddress(index))
 				}
-				forceQuorum := func(addresses ...string) error { return c.getNode(survivors[0]).ForceQuorum(t.Context(), addresses, nil) }
+				forceQuorum := func(addresses ...string) error {
+					return c.getNode(survivors[0]).ForceQuorum(t.Context(), addresses, nil)
+				}
 				expectCode(t, forceQuorum(addresses...), failure.InvalidRequest)
 				c.setIsolated(survivors[0], len(survivors) > 1) // The other survivor has the longer log.
 				c.commit(30)
