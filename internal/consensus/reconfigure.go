@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -56,7 +57,8 @@ func (v *Voter) startTransfer() error {
 }
 
 // ReplaceVoter makes the running node at newAddress a voter instead of oldAddress, which may be down or the leader.
-// An empty oldAddress adds a voter. It runs on the leader. After an error the replacement may still complete; repeating the call is safe.
+// An empty oldAddress adds a voter. It runs on the leader. After an error the replacement may still complete;
+// repeating the call is safe.
 func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string) error {
 	var term uint64
 	for isCaughtUp := false; ; {
@@ -150,12 +152,17 @@ func (v *Voter) forceMembership(fetched fetchedLog, voters []string, command []b
 		return err
 	}
 	log := v.storage.getLog()
+	applied, members, encodeState := v.applied, v.membership, v.config.StateMachine.Snapshot()
 	v.applyUpTo(log.getLast().Index)
 	if command != nil {
 		v.config.StateMachine.Apply(command)
 	}
 	start := snapshot{position{log.term, v.applied.Index + 1}, membership{Voters: voters}, v.config.StateMachine.Snapshot()()}
 	err := v.storage.replace(start, record{hardState: hardState{start.Term, getID(v.address), start.Index}})
-	v.isAdmitted = err == nil
-	return err
+	if err != nil { // The state machine must not keep commands that are not committed.
+		v.applied, v.membership = applied, members
+		return errors.Join(err, v.config.StateMachine.Restore(encodeState()))
+	}
+	v.isAdmitted = true
+	return nil
 }

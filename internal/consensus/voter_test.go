@@ -331,3 +331,22 @@ func TestInvalidInput(t *testing.T) {
 		c.waitForConvergence()
 	})
 }
+
+func TestFailedForceQuorumAppliesNothing(t *testing.T) {
+	runForSizes(t, []int{3}, func(t *testing.T, c *testCluster, _ *testNode) {
+		node := c.getNode(0)
+		c.crash(nil, 1, 2)
+		c.expectNoLeader()
+		c.disks[0].SetHook(func(op memfs.Op, _ string) error {
+			if op == memfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		expected := node.machine.getCommands()
+		expectCode(t, node.ForceQuorum(t.Context(), []string{node.address}, []byte("recover")), failure.Unavailable)
+		if actual := node.machine.getCommands(); !slices.Equal(actual, expected) {
+			t.Errorf("commands are %v, expected %v", actual, expected)
+		}
+	})
+}
