@@ -25,6 +25,8 @@ const (
 	// A query's delay grows by delayPerRuntime times its run time, up to maxRuntimeDelay, so long scans yield to pages.
 	delayPerRuntime = 4
 	maxRuntimeDelay = 200 * time.Millisecond
+	// overloadLag is how far past its deadline the first waiting task is in an overloaded pool.
+	overloadLag = 20 * time.Millisecond
 )
 
 // Pool bounds the number of tasks that compute at once. Intake takes no slot, and the Go runtime has at least one
@@ -34,6 +36,8 @@ type Pool struct {
 	freeSlots int
 	// waiting is sorted by deadline.
 	waiting []*Task
+	// lastClass is the class of the task that was granted a slot last.
+	lastClass Class
 }
 
 // Task holds a slot of a Pool. One goroutine uses it.
@@ -121,11 +125,19 @@ func (t *Task) enqueue() {
 func (p *Pool) grantSlots(releasedSlots int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.freeSlots += releasedSlots
-	count := min(p.freeSlots, len(p.waiting))
-	for _, task := range p.waiting[:count] {
-		task.granted <- struct{}{}
+	for p.freeSlots += releasedSlots; p.freeSlots > 0 && len(p.waiting) > 0; p.freeSlots-- {
+		index := p.selectTaskLocked()
+		p.lastClass = p.waiting[index].class
+		p.waiting[index].granted <- struct{}{}
+		p.waiting = slices.Delete(p.waiting, index, index+1)
 	}
-	p.freeSlots -= count
-	p.waiting = slices.Delete(p.waiting, 0, count)
+}
+
+// selectTaskLocked returns the index of the earliest deadline, except that builds get every second grant of an
+// overloaded pool. Deadlines alone would give a build one time slice per pass through the whole queue.
+func (p *Pool) selectTaskLocked() int {
+	if p.lastClass == Build || time.Since(p.waiting[0].deadline) < overloadLag {
+		return 0
+	}
+	return max(0, slices.IndexFunc(p.waiting, func(task *Task) bool { return task.class == Build }))
 }

@@ -80,3 +80,34 @@ func TestCancelledStartKeepsNoSlot(t *testing.T) {
 		}
 	})
 }
+
+// Queries get slower as unpublished journals accumulate, so a pool that starves builds never leaves an overload.
+func TestBuildProgressIsIndependentOfQueueLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queryCount, sliceCount = 500, 100
+		pool := NewPool(1)
+		runTask := func(class Class) {
+			task, err := pool.Start(t.Context(), class)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer task.Finish()
+			for range sliceCount {
+				time.Sleep(timeSlice)
+				task.Yield()
+			}
+		}
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		for range queryCount {
+			queries.Go(func() { runTask(NewQuery) })
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		runTask(Build)
+		if elapsed, limit := time.Since(start), 3*sliceCount*timeSlice; elapsed > limit {
+			t.Errorf("build took %v of simulated time beside %d queries, expected at most %v", elapsed, queryCount, limit)
+		}
+	})
+}
