@@ -52,7 +52,7 @@ type partWriter struct {
 	// The current block.
 	layout                           layout
 	values                           []byte
-	rows                             []codedRow
+	valueEnds                        []int
 	times                            []int64
 	indexes, shapeCodes, originCodes []uint64
 	spans                            []column.Span
@@ -105,41 +105,29 @@ func (w *partWriter) writeFrames(buffer *rowBuffer) error {
 // release drops the references to the caller's memory and returns the writer to the pool.
 func (w *partWriter) release() {
 	w.pacer, w.encoder.Pacer, w.metadata.pacer, w.translator.source = nil, nil, nil, nil
-	clear(w.rows[:cap(w.rows)])
 	w.dictionary, w.fields = definitionSet{}, fieldTable{}
 	writerPool.Put(w)
 }
 
 // gatherRows copies the leading rows of order into the current block, and returns the rest.
 func (w *partWriter) gatherRows(buffer *rowBuffer, order []uint64) []uint64 {
-	// The rows are scattered in memory. Each pass is a short loop, so that its cache misses overlap.
-	w.rows = resize(w.rows, min(len(order), w.blockRows))
-	for rowIndex := range w.rows {
-		w.rows[rowIndex] = *buffer.getRow(order[rowIndex])
-	}
-	w.times, w.indexes, w.shapeCodes, w.originCodes = w.times[:0], w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
-	valueSize, sizeLimit := 0, w.dictionary.size+w.blockSize
-	for rowIndex := 0; rowIndex < len(w.rows) && valueSize+w.dictionary.size < sizeLimit; rowIndex++ {
-		r := &w.rows[rowIndex]
-		w.times, w.indexes = append(w.times, r.time), append(w.indexes, uint64(r.index))
+	w.values, w.valueEnds, w.times = w.values[:0], w.valueEnds[:0], w.times[:0]
+	w.indexes, w.shapeCodes, w.originCodes = w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
+	sizeLimit := w.dictionary.size + w.blockSize
+	for _, rowNumber := range order[:min(len(order), w.blockRows)] {
+		r := buffer.getRow(rowNumber)
+		w.summarizer.addRow(r)
+		w.values = append(w.values, r.values...)
+		w.valueEnds = append(w.valueEnds, len(w.values))
+		w.times = append(w.times, r.time)
+		w.indexes = append(w.indexes, uint64(r.index))
 		w.shapeCodes = append(w.shapeCodes, uint64(w.translator.translateShape(r.shapeCode)))
 		w.originCodes = append(w.originCodes, uint64(w.translator.translateOrigin(r.originCode)))
-		valueSize += len(r.values)
+		if w.pacer.AddWork(100 + len(r.values)/4); len(w.values)+w.dictionary.size >= sizeLimit {
+			break
+		}
 	}
-	w.pacer.AddWork(40 * len(w.times))
-	w.rows, w.values = w.rows[:len(w.times)], resize(w.values, valueSize+16) // The encoder loads short values as whole words.
-	rest := w.values
-	for rowIndex := range w.rows {
-		r := &w.rows[rowIndex]
-		size := copy(rest, r.values)
-		r.values, rest = rest[:size], rest[size:]
-	}
-	w.pacer.AddWork(valueSize / 2)
-	for rowIndex := range w.rows {
-		w.summarizer.addRow(&w.rows[rowIndex])
-	}
-	w.pacer.AddWork(30 * len(w.rows))
-	return order[len(w.rows):]
+	return order[len(w.times):]
 }
 
 func (w *partWriter) writeBlock() error {
@@ -176,8 +164,8 @@ func (w *partWriter) splitRows() bool {
 	w.spans = resize(w.spans, w.layout.valueCount)
 	spans, start := w.spans, 0
 	for rowIndex, layout := range w.layout.rows {
-		rest, runs := w.rows[rowIndex].values, w.layout.shapes[layout.shapeIndex].runs
-		end := start + len(rest)
+		end, runs := w.valueEnds[rowIndex], w.layout.shapes[layout.shapeIndex].runs
+		rest := w.values[start:end]
 		for _, run := range runs {
 			data, next, ok := row.CutBytes(rest)
 			if rest = next; !ok {

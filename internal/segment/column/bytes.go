@@ -77,8 +77,7 @@ func (e *Encoder) compressZstd(data []byte) (err error) {
 func (d *Decoder) ReadByteStream() []byte {
 	codec := d.ReadCount(codecZstd)
 	if codec == codecRaw {
-		raw := d.ReadBytes()
-		return append(make([]byte, 0, len(raw)+16), raw...) // The spare capacity is for appendShort.
+		return slices.Clone(d.ReadBytes())
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
 	data := make([]byte, 0, size+decodeMargin)

@@ -28,7 +28,6 @@ type Encoder struct {
 	residuals  []uint64
 	integers   []uint64
 	table      []uint16
-	keys       []uint64
 	entries    []Span
 	codes      []uint16
 	column     Column

@@ -63,22 +63,12 @@ func (c *Column) GetEntry(entryIndex uint32, rowTime int64, buffer *[binary.MaxV
 func (c *Column) AppendValue(dst []byte, valueIndex uint32, rowTime int64) []byte {
 	entryIndex := c.GetEntryIndex(valueIndex)
 	if c.representation < entriesNumbers {
-		data := c.getBytes(entryIndex)
-		return appendShort(binary.AppendUvarint(dst, uint64(len(data))), data)
+		return row.AppendBytes(dst, c.getBytes(entryIndex))
 	}
 	start := len(dst)
 	dst = c.appendNumber(append(dst, 0), entryIndex, rowTime)
 	dst[start] = byte(len(dst) - start - 1)
 	return dst
-}
-
-// appendShort is append, without a call if data is short. It may overwrite the spare capacity of dst.
-func appendShort(dst, data []byte) []byte {
-	if len(data) <= 16 && cap(data) >= 16 && cap(dst)-len(dst) >= 16 {
-		*(*[16]byte)(dst[len(dst):cap(dst)]) = [16]byte(data[:16])
-		return dst[:len(dst)+len(data)]
-	}
-	return append(dst, data...)
 }
 
 func (c *Column) getBytes(entryIndex uint32) []byte {

@@ -10,8 +10,6 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-const hashMultiplier = 0x9e3779b97f4a7c15
-
 // Span locates one value in the buffer of a block.
 type Span struct {
 	Start, End uint32
@@ -69,36 +67,23 @@ func (e *Encoder) buildDictionary(kind row.Kind, buffer []byte, values []Span) b
 	clear(e.table)
 	table, entries, mask := e.table, resize(e.entries, maxEntryCount)[:0], uint64(len(e.table)-1)
 	e.entries = entries
-	e.keys = resize(e.keys, maxEntryCount+1)
-	keys, codes, storedCodes := e.keys, e.codes[:len(values)], e.integers[:len(values)]
 	for index, value := range values {
 		data := buffer[value.Start:value.End]
-		// A short value is its own key, with the length in the high byte. Only hashes have the high bit.
-		key := uint64(len(data)) << 56
-		if len(data) < 8 && cap(data) >= 8 {
-			key |= binary.LittleEndian.Uint64(data[:8]) & (1<<(8*uint(len(data))&63) - 1)
-		} else {
-			key = xxh3.Hash(data) | 1<<63
-		}
-		slot := (key ^ key>>32) * hashMultiplier >> 40 & mask
-		number := table[slot]
-		for ; number != 0; number = table[slot] {
-			if keys[number] == key {
-				if entry := &entries[number-1]; key < 1<<63 || string(buffer[entry.Start:entry.End]) == string(data) {
-					break
-				}
+		slot := xxh3.Hash(data) & mask
+		for table[slot] != 0 {
+			if entry := entries[table[slot]-1]; string(buffer[entry.Start:entry.End]) == string(data) {
+				break
 			}
 			slot = (slot + 1) & mask
 		}
-		if storedCodes[index] = uint64(number); number == 0 {
+		if e.integers[index] = uint64(table[slot]); table[slot] == 0 {
 			if len(entries) == maxEntryCount {
 				return false
 			}
 			entries = append(entries, value)
-			number = uint16(len(entries))
-			table[slot], keys[number] = number, key
+			table[slot] = uint16(len(entries))
 		}
-		codes[index] = number - 1
+		e.codes[index] = table[slot] - 1
 	}
 	e.entries = entries
 	return true
@@ -152,7 +137,7 @@ func (c *Column) setBytes(buffer []byte, entries []Span) {
 func (c *Column) concatenateEntries(buffer []byte, entries []Span, terminatorSize uint32) {
 	data, offsets := c.data[:0], resize(c.offsets, len(entries)+1)
 	for index, entry := range entries {
-		if data = appendShort(data, buffer[entry.Start:entry.End]); terminatorSize > 0 {
+		if data = append(data, buffer[entry.Start:entry.End]...); terminatorSize > 0 {
 			data = append(data, 0)
 		}
 		offsets[index+1] = uint32(len(data))
