@@ -37,6 +37,8 @@ type load struct {
 	operations sync.WaitGroup
 
 	requestCount, acknowledgedCount atomic.Uint32
+	// internalError is the first answer in which a node reports a broken invariant. The checker accepts any 5xx.
+	internalError atomic.Pointer[error]
 }
 
 func newLoad(seed uint64, target *cluster.Cluster, config node.Config) *load {
@@ -209,6 +211,9 @@ func (l *load) post(target *cluster.Node, path string, body []byte, idempotencyK
 	}
 	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s%s answered %d: %s", target.URL, path, response.StatusCode, bytes.TrimSpace(body))
+		if response.StatusCode == http.StatusInternalServerError || bytes.Contains(body, []byte("internal error")) {
+			l.internalError.CompareAndSwap(nil, new(err))
+		}
 	}
 	return &history.Response{Address: target.Name, Status: response.StatusCode, Body: body, Received: l.checker.GetInstant()}, err
 }

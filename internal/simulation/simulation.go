@@ -53,6 +53,9 @@ func Run(seed uint64, output io.Writer, hasNodeLogs bool) error {
 	for _, violation := range summary.Violations {
 		err = errors.Join(err, errors.New(violation.String()))
 	}
+	if internalError := s.load.internalError.Load(); internalError != nil {
+		err = errors.Join(err, *internalError)
+	}
 	return errors.Join(err, s.Close())
 }
 
