@@ -12,6 +12,7 @@ work_directory=$(mktemp -d)
 server_pids=()
 
 stop_servers() {
+	trap '' INT TERM # A second signal must not interrupt the cleanup.
 	if ((${#server_pids[@]})); then
 		kill "${server_pids[@]}" 2>/dev/null || true
 		wait

@@ -11,8 +11,8 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
-// maxIdleCores is the CPU use below which a settled store has no background work left.
-const maxIdleCores = 0.1
+// maxIdleCores separates a build or merge, which occupies a core, from the heartbeats and polling of an idle store.
+const maxIdleCores = 0.5
 
 var errNotEmpty = errors.New("the store has rows; expected an empty one")
 
