@@ -97,7 +97,7 @@ func (v *Voter) startNode() error {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        getID(v.address),
 		ElectionTick:              electionTicks,
-		HeartbeatTick:             1,
+		HeartbeatTick:             2,
 		Storage:                   raftStorage{v.storage, v.applied.Index, v.membership},
 		Applied:                   v.applied.Index,
 		AsyncStorageWrites:        true,

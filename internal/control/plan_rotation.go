@@ -8,6 +8,7 @@ import (
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
@@ -22,6 +23,8 @@ const (
 	// fenceDelay is the time that writers get to move to the next window before the previous one is fenced.
 	fenceDelay  = 400 * time.Millisecond
 	sealTimeout = 30 * time.Second
+	// idleIntervals is the number of seal intervals after which a journal without rows rotates, to follow the nodes' load.
+	idleIntervals = 8
 	// formationTimeout is how long the first windows wait for every seed to join.
 	formationTimeout = 2 * time.Second
 )
@@ -33,7 +36,7 @@ type (
 )
 
 // planRotations opens a group's next window when its interval ends, or early if a healthier placement exists.
-func (s *scheduler) planRotations() (edits []catalog.Edit) {
+func (s *scheduler) planRotations(ctx context.Context) (edits []catalog.Edit) {
 	generation, now := s.generation, s.member.config.Now().UnixNano()
 	isForming := generation.LastShard == 0 && len(generation.Nodes) < len(s.member.config.Seeds) && time.Since(s.startedAt) < formationTimeout
 	if isForming || len(generation.Nodes) < generation.Settings.ReplicaCount {
@@ -49,7 +52,7 @@ func (s *scheduler) planRotations() (edits []catalog.Edit) {
 		isDue, currentPenalty := true, healthy
 		if previous != nil {
 			active := group.Journals[len(group.Journals)-1]
-			isDue, currentPenalty = s.isIntervalOver(id, active, now), s.getJournalPenalty(active)
+			isDue, currentPenalty = s.isRotationDue(ctx, id, active, now), s.getJournalPenalty(active)
 		}
 		if !isDue && currentPenalty == healthy {
 			continue
@@ -63,13 +66,27 @@ func (s *scheduler) planRotations() (edits []catalog.Edit) {
 	return edits
 }
 
-// isIntervalOver staggers the groups: each rotates when the clock crosses its own phase of the seal interval.
-func (s *scheduler) isIntervalOver(group row.GroupID, active *catalog.Journal, now int64) bool {
+// isRotationDue reports whether the journal had rows at the end of a seal interval, so an idle group costs few edits
+// and files. Groups are staggered: each one's interval ends at its own phase of the clock.
+func (s *scheduler) isRotationDue(ctx context.Context, group row.GroupID, active *catalog.Journal, now int64) bool {
 	settings := s.generation.Settings
-	interval := int64(settings.SealInterval)
-	phase := interval / int64(settings.GroupCount) * int64(group)
+	getInterval := func(time int64) int64 {
+		return (time - int64(settings.SealInterval)/int64(settings.GroupCount)*int64(group)) / int64(settings.SealInterval)
+	}
+	if interval := getInterval(now); interval != s.intervals[group] && interval != getInterval(active.OpenTime) {
+		s.intervals[group] = interval
+		s.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, suspicionTimeout)
+			defer cancel()
+			frontiers := s.member.config.Journals.GetFrontiers(ctx, active.Shards)
+			if slices.ContainsFunc(frontiers, func(frontier journal.Frontier) bool { return frontier.Err != nil || frontier.Prefix.Length > 0 }) {
+				s.dueWindows.Store(group, active.Window)
+			}
+		})
+	}
+	dueWindow, _ := s.dueWindows.Load(group)
 	age := s.getAge(windowOpen{Group: group, FirstWindow: active.Window})
-	return (now-phase)/interval != (active.OpenTime-phase)/interval && age >= settings.SealInterval/10
+	return dueWindow == active.Window || max(age, time.Duration(now-active.OpenTime)) >= idleIntervals*settings.SealInterval
 }
 
 // getJournalPenalty returns the penalty of the journal's worst shard.
@@ -149,7 +166,7 @@ func getPlacements(group *catalog.Group) (placements [][]row.NodeID) {
 func (s *scheduler) measureRowRate(id row.GroupID, group *catalog.Group) {
 	for _, journal := range group.Journals {
 		if journal.IsSealed() {
-			duration := max(time.Duration(journal.CloseTime-journal.OpenTime), time.Second)
+			duration := max(min(time.Duration(journal.CloseTime-journal.OpenTime), s.generation.Settings.SealInterval), time.Second)
 			s.rowRates[id] = float64(journal.SumSeals().Summary.RowCount) / duration.Seconds()
 		}
 	}

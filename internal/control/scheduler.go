@@ -27,7 +27,11 @@ type scheduler struct {
 	rowRates      map[row.GroupID]float64
 	floorRaisedAt time.Time
 	// sealing holds the IDs of the shards with a running seal.
-	sealing    sync.Map
+	sealing sync.Map
+	// intervals holds the number of the seal interval in which each group was last checked for rows, and dueWindows
+	// the catalog.WindowNumber in which that check found some.
+	intervals  map[row.GroupID]int64
+	dueWindows sync.Map
 	goroutines sync.WaitGroup
 
 	// The inputs of the current round.
@@ -40,7 +44,10 @@ func (m *Member) scheduleWhileLeader(ctx context.Context) {
 		status, interval := m.voter.GetStatus(), schedulerInterval
 		if status.IsLeader {
 			m.config.Logger.Info("leading the catalog", "term", status.Term)
-			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), rowRates: map[row.GroupID]float64{}}).run(ctx, status.Term)
+			leader := &scheduler{
+				member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), rowRates: map[row.GroupID]float64{}, intervals: map[row.GroupID]int64{},
+			}
+			leader.run(ctx, status.Term)
 		} else if !status.IsVoter && !slices.Contains(m.config.Seeds, m.config.Endpoint.Address()) {
 			interval = time.Second
 		}
@@ -79,7 +86,7 @@ func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
 		return s.planInitialization()
 	}
 	s.startSeals(ctx)
-	return slices.Concat(s.planNodeStates(), s.planRotations(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
+	return slices.Concat(s.planNodeStates(), s.planRotations(ctx), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
 }
 
 func (s *scheduler) commit(ctx context.Context, edits ...catalog.Edit) {
