@@ -200,19 +200,20 @@ func (e *Engine) waitUntilSlow(ctx context.Context, node row.NodeID, address str
 	return true
 }
 
-// rankReplicas orders the nodes to ask for a source. All coordinators ask the same follower for a shard, so only
-// one replica indexes it and the sequencer is spared. A part is read locally if possible.
+// rankReplicas orders the nodes to ask for a source. All coordinators ask the same one first, so that only one
+// replica indexes a shard or caches a part. For a shard that is a follower, which spares the sequencer.
 func (x *execution) rankReplicas(pending *source) []row.NodeID {
 	newest := x.Member.Current()
 	var nodes []row.NodeID
 	if pending.part != nil {
 		copyset := newest.Copysets[pending.part.Copyset]
-		first := int(uint64(pending.Part.Build) % uint64(len(copyset.Nodes)))
-		nodes = newest.RankReplicas(slices.Concat(copyset.Nodes[first:], copyset.Nodes[:first], copyset.Leaving), x.Self)
+		first := int(pending.Info.ContentHash % uint64(len(copyset.Nodes)))
+		nodes = slices.Concat(copyset.Nodes[first:], copyset.Nodes[:first], copyset.Leaving)
 	} else {
 		nodes = pending.shard.GetNodes()
-		nodes = newest.RankReplicas(append(nodes[1:], nodes[0]), 0)
+		nodes = append(nodes[1:], nodes[0])
 	}
+	nodes = newest.RankReplicas(nodes, 0)
 	getRank := func(node row.NodeID) int {
 		if failedAt, ok := x.unresponsive.Load(node); ok && time.Since(failedAt.(time.Time)) < avoidanceTime {
 			return 1

@@ -88,7 +88,6 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Member   *control.Member
 	Journals *journal.Client
-	Self     row.NodeID
 	// CoreCount scales the number of pages that run at once.
 	CoreCount int
 }

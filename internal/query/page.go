@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment"
 )
@@ -13,6 +14,7 @@ import (
 const (
 	// roundGrowth is the factor by which a round that leaves the page unfilled widens the next one.
 	roundGrowth        = 8
+	maxRowBudget       = 1 << 56
 	minScanBudget      = 50 * time.Millisecond
 	maxCoverageSources = 100
 )
@@ -34,7 +36,11 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	covered := map[sourceName]bool{}
 	var hits []hit
 	remaining := clampRange(start, x.floor)
-	for rowBudget := uint64(limit); !remaining.IsEmpty() && len(hits) < limit; {
+	rowBudget := uint64(roundGrowth * limit)
+	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
+		rowBudget = maxRowBudget
+	}
+	for !remaining.IsEmpty() && len(hits) < limit {
 		planned, err := x.planRound(remaining, rowBudget)
 		if err != nil {
 			return nil, err
@@ -45,7 +51,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 			return nil, err
 		}
 		remaining = skipRange(remaining, scanned, descending)
-		rowBudget = min(1<<56, roundGrowth*max(rowBudget, uint64(page.Stats.RowsScanned), page.Coverage.addSources(planned.sources, covered)))
+		rowBudget = min(maxRowBudget, roundGrowth*max(rowBudget, uint64(page.Stats.RowsScanned), page.Coverage.addSources(planned.sources, covered)))
 		if time.Now().After(x.deadline) {
 			break
 		}
@@ -72,6 +78,16 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		page.NextCursor = x.cursor.encode(x.generation.Settings.CursorKey)
 	}
 	return page, nil
+}
+
+// isLookup reports whether only rows with one trace ID match. Filters then rule out nearly every source, so one wide
+// round is cheaper than several growing ones.
+func isLookup(expression *filter.Expression) bool {
+	if expression.Operator != filter.OperatorPredicate {
+		return expression.Operator == filter.OperatorAnd && slices.ContainsFunc(expression.Operands, isLookup)
+	}
+	tokens, _ := expression.Predicate.GetRequiredTokens(row.KindID)
+	return expression.Predicate.Name == "trace_id" && len(tokens) > 0
 }
 
 func (x *execution) newGoneError() error {

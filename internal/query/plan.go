@@ -56,7 +56,7 @@ type round struct {
 }
 
 // planRound returns the next stretch of remaining. It has the sources whose bounds span the scan position, and
-// those that the scan enters next, up to about rowBudget rows. The stretch ends where the first other source begins.
+// those that the scan enters next, up to rowBudget rows. The stretch ends where the first other source begins.
 func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, error) {
 	// getEntry maps the time at which the scan enters a source to a number that rises in scan order.
 	getEntry, position := func(minTime, _ int64) int64 { return minTime }, remaining.Low.Time
@@ -86,8 +86,8 @@ func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, err
 	})
 	keepNearest(maxEnteringSources)
 	count := 0
-	for rowCount := uint64(0); count < len(entering) && rowCount < rowBudget; count++ {
-		rowCount += entering[count].rowCount
+	for ; count < len(entering) && entering[count].rowCount <= rowBudget; count++ {
+		rowBudget -= entering[count].rowCount
 	}
 	keepNearest(count)
 	planned.sources = append(planned.sources, entering...)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/row"
 )
 
@@ -28,14 +29,25 @@ func (e *Engine) validateQuery(query *Query) error {
 func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 	catalogCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	if _, err := x.Member.ReadLatest(catalogCtx); err != nil {
+	x.cursor = cursor{Query: query, Remaining: row.NewTimeRange(query.Start, query.End)}
+	// The frontiers are requested while the leader is read, and again only if it knows other unsealed shards.
+	latestRead := make(chan error, 1)
+	go func() {
+		_, err := x.Member.ReadLatest(catalogCtx)
+		latestRead <- err
+	}()
+	x.generation = x.Member.Current()
+	guessed := x.listUnsealedShards()
+	frontiers := x.getFrontiers(ctx, guessed)
+	if err := <-latestRead; err != nil {
 		return err
 	}
 	x.generation = x.Member.Pins.PinCurrent()
-	x.cursor = cursor{
-		Query: query, FirstGeneration: x.generation.Number,
-		Snapshot: catalog.Snapshot{LastShard: x.generation.LastShard}, Remaining: row.NewTimeRange(query.Start, query.End),
+	unsealed := x.listUnsealedShards()
+	if !slices.EqualFunc(unsealed, guessed, func(a, b *catalog.Shard) bool { return a.ID == b.ID }) {
+		frontiers = x.getFrontiers(ctx, unsealed)
 	}
+	x.cursor.FirstGeneration, x.cursor.Snapshot.LastShard = x.generation.Number, x.generation.LastShard
 	oldestTime := int64(math.MaxInt64)
 	minTime := max(query.Start, x.generation.Floor)
 	includeRows := func(summary row.Summary) {
@@ -43,7 +55,6 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 			oldestTime = min(oldestTime, summary.MinTime)
 		}
 	}
-	var unsealed []*catalog.Shard
 	for _, id := range x.getGroups() {
 		group := x.generation.Groups[id]
 		for _, segment := range group.Segments {
@@ -51,16 +62,9 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 		}
 		for _, journal := range group.Journals {
 			includeRows(journal.SumSeals().Summary)
-			for _, shard := range journal.Shards {
-				if shard.Seal == nil {
-					unsealed = append(unsealed, shard)
-				}
-			}
 		}
 	}
-	frontierCtx, cancel := context.WithTimeout(ctx, frontierTimeout)
-	defer cancel()
-	for index, frontier := range x.Journals.GetFrontiers(frontierCtx, unsealed) {
+	for index, frontier := range frontiers {
 		shard := unsealed[index]
 		if frontier.Err != nil && x.Member.Current().IsShardClosed(shard.Group, shard.ID) {
 			return x.takeSnapshot(ctx, query) // A newer generation needs no frontier of this shard.
@@ -79,4 +83,23 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 	// The snapshot has no row before oldestTime, so the floor can pass that stretch without making a cursor Gone.
 	x.cursor.OldestTime, x.cursor.Remaining = oldestTime, clampRange(x.cursor.Remaining, oldestTime)
 	return nil
+}
+
+func (x *execution) listUnsealedShards() (unsealed []*catalog.Shard) {
+	for _, id := range x.getGroups() {
+		for _, journal := range x.generation.Groups[id].Journals {
+			for _, shard := range journal.Shards {
+				if shard.Seal == nil {
+					unsealed = append(unsealed, shard)
+				}
+			}
+		}
+	}
+	return unsealed
+}
+
+func (x *execution) getFrontiers(ctx context.Context, shards []*catalog.Shard) []journal.Frontier {
+	ctx, cancel := context.WithTimeout(ctx, frontierTimeout)
+	defer cancel()
+	return x.Journals.GetFrontiers(ctx, shards)
 }
