@@ -14,7 +14,7 @@ import (
 type serveCommand struct {
 	NodeID           row.NodeID    `name:"node-id" placeholder:"ID" help:"ID of this node, unique in the cluster. Default: assigned by the catalog."`
 	DataDirectory    string        `name:"data-dir" required:"" type:"path" placeholder:"DIR" help:"Directory of this node's files."`
-	HTTPAddress      string        `name:"http" default:"127.0.0.1:7400" help:"Address of the HTTP API, OTLP/HTTP and the web UI."`
+	HTTPAddress      string        `name:"http" default:"127.0.0.1:7400" help:"Address of the HTTP API and OTLP/HTTP."`
 	GRPCAddress      string        `name:"grpc" default:"127.0.0.1:7401" help:"Address of OTLP/gRPC."`
 	PeerAddress      string        `name:"peer" default:"127.0.0.1:7402" help:"Address at which the other nodes reach this one."`
 	Seeds            []string      `placeholder:"ADDRESS" help:"Peer addresses of the initial catalog voters, the same on every node. Default: this node alone."`
@@ -24,6 +24,7 @@ type serveCommand struct {
 	Retention        time.Duration `default:"336h" help:"Age at which rows are deleted."`
 	JournalRetention time.Duration `default:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       time.Duration `default:"30s" help:"Time for which a query holds its generation between pages."`
+	MemoryMiB        uint32        `name:"memory-mib" default:"2048" help:"Memory limit of the process, in MiB. Caches and builds get fixed shares of it."`
 	LogLevel         slog.Level    `default:"info" help:"Least severe level in the log: debug, info, warn or error."`
 }
 
@@ -53,6 +54,7 @@ func (c *serveCommand) runNode(ctx context.Context, streams Streams, options ...
 		Retention:        c.Retention,
 		JournalRetention: c.JournalRetention,
 		PinTimeout:       c.PinTimeout,
+		MemoryBytes:      int64(c.MemoryMiB) << 20,
 		Logger:           slog.New(slog.NewJSONHandler(streams.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	}, options...)
 }

@@ -20,6 +20,7 @@ type upCommand struct {
 	Retention        *time.Duration `placeholder:"336h" help:"Age at which rows are deleted."`
 	JournalRetention *time.Duration `placeholder:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       *time.Duration `placeholder:"30s" help:"Time for which a query holds its generation between pages."`
+	MemoryMiB        *uint32        `name:"memory-mib" placeholder:"2048" help:"Memory limit of each node, in MiB."`
 	LogLevel         *string        `enum:"debug,info,warn,error" placeholder:"info" help:"Least severe level in the nodes' logs: ${enum}."`
 	ReadyTimeout     time.Duration  `default:"5m" help:"Time within which every node must be ready."`
 }
@@ -76,6 +77,7 @@ func (c *upCommand) getServeArguments() []string {
 	arguments = appendFlag(arguments, "--retention", c.Retention)
 	arguments = appendFlag(arguments, "--journal-retention", c.JournalRetention)
 	arguments = appendFlag(arguments, "--pin-timeout", c.PinTimeout)
+	arguments = appendFlag(arguments, "--memory-mib", c.MemoryMiB)
 	return appendFlag(arguments, "--log-level", c.LogLevel)
 }
 

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	minMemoryBytes  = 128 << 20
 	minSealInterval = 10 * time.Millisecond
 	maxRetention    = 50 * 365 * 24 * time.Hour
 )
@@ -34,7 +35,9 @@ type Config struct {
 
 	SealInterval, Retention, JournalRetention, PinTimeout time.Duration
 
-	Logger *slog.Logger
+	// MemoryBytes is the budget that the caches, builds and responses divide.
+	MemoryBytes int64
+	Logger      *slog.Logger
 }
 
 // Environment is the machine under a node. Simulations and fault tests replace it.
@@ -45,9 +48,8 @@ type Environment struct {
 	// Interceptor, unless nil, sees each call between nodes.
 	Interceptor rpc.Interceptor
 	// Now is the wall clock.
-	Now         func() time.Time
-	CoreCount   int
-	MemoryBytes int64
+	Now       func() time.Time
+	CoreCount int
 }
 
 func (c *Config) validate() error {
@@ -66,6 +68,7 @@ func (c *Config) validate() error {
 	check(c.Retention > 0 && c.Retention <= maxRetention, "retention is %s, expected more than 0s and at most %s", c.Retention, maxRetention)
 	check(c.JournalRetention >= 0, "journal-retention is %s, expected at least 0s", c.JournalRetention)
 	check(c.PinTimeout >= 0, "pin-timeout is %s, expected at least 0s", c.PinTimeout)
+	check(c.MemoryBytes >= minMemoryBytes, "memory-mib is %d, expected at least %d", c.MemoryBytes>>20, minMemoryBytes>>20)
 	check(len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) == len(c.Seeds), "seeds %v has a repeated address", c.Seeds)
 	return err
 }

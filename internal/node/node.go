@@ -25,11 +25,12 @@ import (
 	"github.com/tovana/tollway/internal/store"
 )
 
-// Shares of Environment.MemoryBytes.
+// Shares of Config.MemoryBytes.
 const (
 	blockCacheShare   = 0.15
 	journalIndexShare = 0.2
 	buildShare        = 0.25
+	responseShare     = 0.1
 	// buildSliceBytes is the memory that one slice of a build can need.
 	buildSliceBytes = 256 << 20
 )
@@ -162,9 +163,9 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
 	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
 	frontend.activate(&native.Server{
-		Member: n.member,
+		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
 		Writer: intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry}),
-		Engine: query.NewEngine(query.Config{Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Self: self.Node, CoreCount: n.CoreCount}),
+		Engine: query.NewEngine(query.Config{Endpoint: n.endpoint, Member: n.member, Journals: n.journals, CoreCount: n.CoreCount}),
 	})
 
 	if _, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {

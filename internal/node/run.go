@@ -14,9 +14,6 @@ import (
 	"github.com/tovana/tollway/internal/vfs"
 )
 
-// DefaultMemoryBytes is the memory budget of a node whose Config sets none.
-const DefaultMemoryBytes = 2 << 30
-
 // Run serves a node on this machine's disk and network, and tunes the process for it. Each of options can replace
 // parts of the environment.
 func Run(ctx context.Context, config Config, options ...func(*Environment)) error {
@@ -33,11 +30,11 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 	defer lock.Close()
 	environment := Environment{
 		FS: files, PeerNetwork: rpc.TCP{}, ClientNetwork: rpc.TCP{}, Now: time.Now,
-		CoreCount: runtime.GOMAXPROCS(0), MemoryBytes: DefaultMemoryBytes,
+		CoreCount: runtime.GOMAXPROCS(0),
 	}
 	// Scans and builds use at most CoreCount processors. The extra one keeps polling the network for appends.
 	runtime.GOMAXPROCS(environment.CoreCount + 1)
-	debug.SetMemoryLimit(environment.MemoryBytes)
+	debug.SetMemoryLimit(config.MemoryBytes)
 	for _, option := range options {
 		option(&environment)
 	}

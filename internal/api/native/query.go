@@ -80,11 +80,11 @@ func (s *Server) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writePage(w, page, time.Since(startedAt))
+	return s.writePage(w, page, time.Since(startedAt))
 }
 
 // writePage puts each row on a line of its own, so that a client can split the rows without parsing them.
-func writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) error {
+func (s *Server) writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) error {
 	trailer, err := json.Marshal(newPageTrailer(page, duration))
 	if err != nil {
 		return err
@@ -92,6 +92,11 @@ func writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) 
 	body := pageBuffers.Get().(*bytes.Buffer)
 	defer pageBuffers.Put(body)
 	body.Reset()
+	size := len(trailer)
+	for _, encoded := range page.Rows {
+		size += len(encoded) + len(",\n")
+	}
+	body.Grow(size + bytes.MinRead)
 	body.WriteString(`{"rows":[`)
 	for index, encoded := range page.Rows {
 		if index > 0 {
@@ -103,7 +108,7 @@ func writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) 
 	body.WriteString("\n],")
 	body.Write(trailer[1:])
 	body.WriteByte('\n')
-	writeBody(w, http.StatusOK, body.Bytes())
+	s.responses.writeBody(w, body.Bytes(), s.MaxResponseBytes)
 	return nil
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	maxRequestBytes = 1 << 20
 	// writeTimeout bounds how long a slow client holds the memory of a response.
-	writeTimeout = time.Minute
+	writeTimeout = 10 * time.Minute
 )
 
 // Server holds the dependencies of the handlers.
@@ -29,6 +29,10 @@ type Server struct {
 	Writer *intake.Writer
 	Engine *query.Engine
 	Member *control.Member
+	// MaxResponseBytes is the memory budget of the pages that clients are still reading.
+	MaxResponseBytes int64
+
+	responses responseBudget
 }
 
 // Register adds the handlers to mux.

@@ -40,7 +40,7 @@ type Options struct {
 // NewOptions returns the product's default durations for a small number of groups, with no log output.
 func NewOptions(nodeCount int) Options {
 	return Options{NodeCount: nodeCount, Config: node.Config{
-		GroupCount: 2, SealInterval: 20 * time.Second, Retention: 336 * time.Hour,
+		GroupCount: 2, MemoryBytes: 256 << 20, SealInterval: 20 * time.Second, Retention: 336 * time.Hour,
 		JournalRetention: 30 * time.Second, PinTimeout: 30 * time.Second, Logger: slog.New(slog.DiscardHandler),
 	}}
 }
@@ -143,7 +143,7 @@ func (n *Node) Start() {
 	n.process = started
 	network, config := n.cluster.Network.Host(n.Name), n.Config
 	environment := node.Environment{
-		FS: n.Disk, PeerNetwork: network, ClientNetwork: network, Interceptor: n.Interceptor, CoreCount: 2, MemoryBytes: 256 << 20,
+		FS: n.Disk, PeerNetwork: network, ClientNetwork: network, Interceptor: n.Interceptor, CoreCount: 2,
 		Now: func() time.Time { return time.Now().Add(time.Duration(n.ClockOffset.Load())) },
 	}
 	n.cluster.goroutines.Go(func() {
