@@ -57,6 +57,7 @@ func (b *builder) buildParts(ctx context.Context, generation *catalog.Generation
 // slice encodes a share of a build's rows. It holds a pool slot only while it computes.
 type slice struct {
 	*segment.Builder
+	*workspace
 	pool *schedule.Pool
 	task *schedule.Task
 }
@@ -70,13 +71,15 @@ func (s *slice) compute(ctx context.Context, work func() error) (err error) {
 }
 
 func (b *builder) buildSlice(ctx context.Context, boundaries []int64, output *output, read func(*slice) error) error {
-	if err := b.slots.Acquire(ctx, 1); err != nil {
+	w, err := b.workspaces.acquireWorkspace(ctx)
+	if err != nil {
 		return err
 	}
-	defer b.slots.Release(1)
-	s := &slice{pool: b.Pool}
+	defer b.workspaces.releaseWorkspace(w)
+	s := &slice{workspace: w, pool: b.Pool}
 	s.Builder = segment.NewBuilder(segment.BuilderOptions{
 		Boundaries: boundaries,
+		Workspace:  &w.Workspace,
 		Yield:      func() { s.task.Yield() },
 		Emit: func(content []byte, info catalog.PartInfo) error {
 			return s.task.Block(func() error { return output.storePart(ctx, content, info) })
@@ -90,7 +93,6 @@ func (b *builder) buildSlice(ctx context.Context, boundaries []int64, output *ou
 
 // readJournal adds the strides [firstStride, endStride) of strideCount equal fractions of each shard.
 func (b *builder) readJournal(ctx context.Context, s *slice, journal *catalog.Journal, firstStride, endStride, strideCount uint64) error {
-	var batches [][]byte
 	for stride := firstStride; stride < endStride; stride++ {
 		for _, shard := range journal.Shards {
 			length := uint64(shard.Seal.Length)
@@ -98,13 +100,14 @@ func (b *builder) readJournal(ctx context.Context, s *slice, journal *catalog.Jo
 			if from == to {
 				continue
 			}
-			batches = batches[:0]
+			s.batches, s.batchEnds = s.batches[:0], s.batchEnds[:0]
 			err := b.Journals.ReadShard(ctx, shard, from, to, func(_ uint32, batch []byte) error {
-				batches = append(batches, bytes.Clone(batch))
+				s.batches = append(s.batches, batch...)
+				s.batchEnds = append(s.batchEnds, len(s.batches))
 				return nil
 			})
 			if err == nil {
-				err = s.compute(ctx, func() error { return s.addBatches(row.Position{Shard: shard.ID, Offset: from}, batches) })
+				err = s.compute(ctx, func() error { return s.addBatches(row.Position{Shard: shard.ID, Offset: from}) })
 			}
 			if err != nil {
 				return err
@@ -114,11 +117,13 @@ func (b *builder) readJournal(ctx context.Context, s *slice, journal *catalog.Jo
 	return nil
 }
 
-func (s *slice) addBatches(position row.Position, batches [][]byte) error {
-	for _, batch := range batches {
-		if err := s.AddBatch(position, batch); err != nil {
+func (s *slice) addBatches(position row.Position) error {
+	start := 0
+	for _, end := range s.batchEnds {
+		if err := s.AddBatch(position, s.batches[start:end]); err != nil {
 			return err
 		}
+		start = end
 		position.Offset++
 		s.task.Yield()
 	}

@@ -36,17 +36,18 @@ type Config struct {
 
 type builder struct {
 	Config
-	slots    *semaphore.Weighted
-	outcomes *prometheus.CounterVec
+	workspaces workspacePool
+	outcomes   *prometheus.CounterVec
 }
 
 // Run runs the node's builds until ctx ends. A build stops when the catalog no longer lists it.
 func Run(ctx context.Context, config Config) {
 	b := &builder{
-		Config: config, slots: semaphore.NewWeighted(int64(config.Concurrency)),
+		Config: config, workspaces: workspacePool{slots: semaphore.NewWeighted(int64(config.Concurrency))},
 		outcomes: promauto.With(config.Registerer).NewCounterVec(
 			prometheus.CounterOpts{Name: "tollway_builds_total", Help: "Builds that this node ended, by outcome."}, []string{"outcome"}),
 	}
+	defer b.workspaces.stopTimers()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	running := map[catalog.BuildID]context.CancelFunc{}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -57,11 +59,24 @@ func reportTimePerRow(b *testing.B, rowCount int) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
 }
 
+// releaseMemory does, untimed, what the runtime does in the seconds between a node's builds: it empties every
+// sync.Pool and returns the free memory to the operating system.
+func releaseMemory(b *testing.B) {
+	b.StopTimer()
+	runtime.GC()
+	debug.FreeOSMemory()
+	b.StartTimer()
+}
+
 func BenchmarkBuild(b *testing.B) {
 	runForMixes(b, func(b *testing.B, batches []testBatch, rowCount int) {
 		var parts []testPart
+		options := benchmarkOptions
+		options.Workspace = new(Workspace)
+		buildParts(b, batches, options)
 		for b.Loop() {
-			parts = buildParts(b, batches, benchmarkOptions)
+			releaseMemory(b)
+			parts = buildParts(b, batches, options)
 		}
 		reportTimePerRow(b, rowCount)
 		var fileSize, metadataSize int64
@@ -78,6 +93,7 @@ func BenchmarkVerify(b *testing.B) {
 	runForMixes(b, func(b *testing.B, batches []testBatch, rowCount int) {
 		parts := buildParts(b, batches, benchmarkOptions)
 		for b.Loop() {
+			releaseMemory(b)
 			for _, part := range parts {
 				requireNoError(b, Verify(part.file, part.info, nil))
 			}

@@ -27,6 +27,8 @@ type BuilderOptions struct {
 	Emit func(file []byte, info catalog.PartInfo) error
 	// Yield, if set, is called after about every 200 µs of work.
 	Yield func()
+	// Workspace is optional.
+	Workspace *Workspace
 
 	// geometry, if set, replaces the geometry that is chosen for each part.
 	geometry *geometry
@@ -38,17 +40,23 @@ type Builder struct {
 	options BuilderOptions
 	pacer   pacing.Pacer
 	// buffers is keyed by the number of boundaries at or before the rows' times.
-	buffers    map[int]*rowBuffer
-	translator translator
-	batch      row.Batch
-	source     definitions
-	order      []uint64
+	buffers map[int]*rowBuffer
+	// current is the element of buffers for currentInterval, or nil.
+	current         *rowBuffer
+	currentInterval int
+	translator      translator
+	source          definitions
+	order           []uint64
+	sorter          radix.Sorter
 }
 
 // NewBuilder returns an empty builder.
 func NewBuilder(options BuilderOptions) *Builder {
 	if options.MaxPartSize <= 0 {
 		options.MaxPartSize = defaultMaxPartSize
+	}
+	if options.Workspace == nil {
+		options.Workspace = new(Workspace)
 	}
 	options.MaxPartSize = min(options.MaxPartSize, maxPartSize)
 	options.Boundaries = slices.Sorted(slices.Values(options.Boundaries))
@@ -57,7 +65,7 @@ func NewBuilder(options BuilderOptions) *Builder {
 
 // AddBatch adds the rows of the batch at position. It does not retain encodedBatch.
 func (b *Builder) AddBatch(position row.Position, encodedBatch []byte) error {
-	batch, source := &b.batch, &b.source
+	batch, source := &b.options.Workspace.batch, &b.source
 	if err := batch.Decode(encodedBatch); err != nil {
 		return newCorruptError("shard %d, offset %d: %w", position.Shard, position.Offset, err)
 	}
@@ -69,31 +77,31 @@ func (b *Builder) AddBatch(position row.Position, encodedBatch []byte) error {
 		source.shapes = append(source.shapes, shared.Shape)
 	}
 	b.translator.source = nil
-	for _, word := range b.groupBatchRows() {
+	for _, word := range b.groupBatchRows(batch) {
 		r := &batch.Rows[uint32(word)]
 		if batch.Shared[r.Shared].Size()+len(batch.Shapes[r.Shape])+len(r.Values) > row.MaxRowSize || r.Index >= row.MaxRequestRows {
 			return newCorruptError("shard %d, offset %d: row %d exceeds the size or index limit", position.Shard, position.Offset, r.Index)
 		}
-		if err := b.addRow(int(word>>32), source, codedRow{r.Time, r.Index, r.Shared, r.Shape, r.Values}); err != nil {
+		if err := b.addRow(int(word>>32), source, &codedRow{r.Time, r.Index, r.Shared, r.Shape, r.Values}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// groupBatchRows returns the interval above the index of each row of b.batch, sorted by interval. Adding rows in that
+// groupBatchRows returns the interval above the index of each row of batch, sorted by interval. Adding rows in that
 // order translates each definition once per interval.
-func (b *Builder) groupBatchRows() []uint64 {
-	b.order = resize(b.order, len(b.batch.Rows))
+func (b *Builder) groupBatchRows(batch *row.Batch) []uint64 {
+	b.order = resize(b.order, len(batch.Rows))
 	interval := 0
 	for rowIndex := range b.order {
-		interval = b.findInterval(b.batch.Rows[rowIndex].Time, interval)
+		interval = b.findInterval(batch.Rows[rowIndex].Time, interval)
 		b.order[rowIndex] = uint64(interval)<<32 | uint64(rowIndex)
 	}
 	if slices.IsSorted(b.order) {
 		return b.order
 	}
-	return radix.Sort(b.order, 32, 64, &b.pacer)
+	return b.sorter.Sort(b.order, 32, 64, &b.pacer)
 }
 
 // findInterval returns the number of boundaries at or before time. It tries the likely result first.
@@ -120,7 +128,7 @@ func (b *Builder) AddPart(part *Part) error {
 				return err
 			}
 			values, interval = r.values, b.findInterval(r.time, interval)
-			if err := b.addRow(interval, &reader.dictionary.definitions, r); err != nil {
+			if err := b.addRow(interval, &reader.dictionary.definitions, &r); err != nil {
 				return err
 			}
 		}
@@ -129,12 +137,14 @@ func (b *Builder) AddPart(part *Part) error {
 }
 
 // addRow copies a row whose codes refer to source into the buffer of interval, and emits that if it is full.
-func (b *Builder) addRow(interval int, source *definitions, r codedRow) error {
-	buffer := b.buffers[interval]
-	if buffer == nil {
-		buffer = new(rowBuffer)
-		b.buffers[interval] = buffer
+func (b *Builder) addRow(interval int, source *definitions, r *codedRow) error {
+	if b.current == nil || b.currentInterval != interval {
+		if b.buffers[interval] == nil {
+			b.buffers[interval] = &rowBuffer{workspace: b.options.Workspace}
+		}
+		b.current, b.currentInterval = b.buffers[interval], interval
 	}
+	buffer := b.current
 	if b.translator.source != source || b.translator.target != &buffer.definitionSet {
 		b.translator.reset(source, &buffer.definitionSet)
 	}
@@ -158,9 +168,11 @@ func (b *Builder) Finish() error {
 }
 
 func (b *Builder) emitPart(interval int) error {
-	file, info, err := writePart(b.buffers[interval], b.options.geometry, &b.pacer)
+	buffer, workspace := b.buffers[interval], b.options.Workspace
+	file, info, err := workspace.writer.writePart(buffer, b.options.geometry, &b.pacer)
+	workspace.releaseSlabs(buffer.slabs)
 	delete(b.buffers, interval)
-	b.translator.target = nil
+	b.current, b.translator.target = nil, nil
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package segment
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,7 +34,7 @@ func chooseGeometry(buffer *rowBuffer) geometry {
 	return geometry{blockRows: 4096, blockSize: 768 << 10, dictionarySize: 1 << 20}
 }
 
-// partWriter encodes sorted rows. It is pooled for its buffers.
+// partWriter encodes sorted rows.
 type partWriter struct {
 	geometry
 	pacer      *pacing.Pacer
@@ -55,16 +54,14 @@ type partWriter struct {
 	valueEnds                        []int
 	times                            []int64
 	indexes, shapeCodes, originCodes []uint64
+	numbers                          []uint64
 	spans                            []column.Span
 	header, data                     []byte
 }
 
-var writerPool = sync.Pool{New: func() any { return new(partWriter) }}
-
 // writePart encodes a buffer that has at least one row. fixedGeometry is optional.
-func writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer *pacing.Pacer) ([]byte, catalog.PartInfo, error) {
-	w := writerPool.Get().(*partWriter)
-	defer w.release()
+func (w *partWriter) writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer *pacing.Pacer) ([]byte, catalog.PartInfo, error) {
+	defer w.dropReferences()
 	if w.geometry = chooseGeometry(buffer); fixedGeometry != nil {
 		w.geometry = *fixedGeometry
 	}
@@ -72,7 +69,7 @@ func writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer *pacing.Pacer) 
 	w.metadata.reset(pacer)
 	w.summarizer.info = catalog.PartInfo{}
 	w.summarizer.setDefinitions(&buffer.definitions, pacer)
-	w.file = append(w.file[:0], fileHeader...)
+	w.file = append(resize(w.file, buffer.getSize()/3)[:0], fileHeader...)
 	if err := w.writeFrames(buffer); err != nil {
 		return nil, catalog.PartInfo{}, err
 	}
@@ -102,20 +99,20 @@ func (w *partWriter) writeFrames(buffer *rowBuffer) error {
 	return nil
 }
 
-// release drops the references to the caller's memory and returns the writer to the pool.
-func (w *partWriter) release() {
+// dropReferences drops the references to the caller's memory.
+func (w *partWriter) dropReferences() {
 	w.pacer, w.encoder.Pacer, w.metadata.pacer, w.translator.source = nil, nil, nil, nil
 	w.dictionary, w.fields = definitionSet{}, fieldTable{}
-	writerPool.Put(w)
 }
 
 // gatherRows copies the leading rows of order into the current block, and returns the rest.
 func (w *partWriter) gatherRows(buffer *rowBuffer, order []uint64) []uint64 {
-	w.values, w.valueEnds, w.times = w.values[:0], w.valueEnds[:0], w.times[:0]
+	w.values, w.valueEnds, w.times = resize(w.values, min(buffer.valueSize, w.blockSize))[:0], w.valueEnds[:0], w.times[:0]
 	w.indexes, w.shapeCodes, w.originCodes = w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
 	sizeLimit := w.dictionary.size + w.blockSize
-	for _, rowNumber := range order[:min(len(order), w.blockRows)] {
-		r := buffer.getRow(rowNumber)
+	r := new(codedRow)
+	for _, location := range order[:min(len(order), w.blockRows)] {
+		buffer.readRow(location, r)
 		w.summarizer.addRow(r)
 		w.values = append(w.values, r.values...)
 		w.valueEnds = append(w.valueEnds, len(w.values))
@@ -185,9 +182,9 @@ func (w *partWriter) splitRows() bool {
 
 // appendKeys appends the four streams with one number per row to the header.
 func (w *partWriter) appendKeys() {
-	numbers := make([]uint64, len(w.times))
+	w.numbers = resize(w.numbers, len(w.times))
 	for rowIndex, rowTime := range w.times {
-		numbers[rowIndex] = uint64(rowTime)
+		w.numbers[rowIndex] = uint64(rowTime)
 	}
 	previousIndexes := make([]uint32, len(w.dictionary.origins))
 	for rowIndex, code := range w.originCodes {
@@ -195,7 +192,7 @@ func (w *partWriter) appendKeys() {
 		previousIndexes[code], w.indexes[rowIndex] = uint32(w.indexes[rowIndex]), uint64(delta<<1^delta>>63)
 	}
 	w.header = binary.AppendUvarint(w.header, uint64(len(w.times)))
-	for _, stream := range [...][]uint64{numbers, w.shapeCodes, w.originCodes, w.indexes} {
+	for _, stream := range [...][]uint64{w.numbers, w.shapeCodes, w.originCodes, w.indexes} {
 		w.header = w.encoder.AppendIntegers(w.header, stream)
 	}
 }

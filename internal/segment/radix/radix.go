@@ -15,14 +15,20 @@ const (
 	pacingStep     = 1 << 14
 )
 
+// Sorter holds the reusable memory for sorting. The zero value is ready.
+type Sorter struct{ scratch []uint64 }
+
 // Sort sorts words, which are below 1<<highBit, by their bits from lowBit upward. The order of ties is deterministic
-// but unspecified. It returns words or a new slice.
-func Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) []uint64 {
+// but unspecified. It returns words, or a slice that is valid until the next call.
+func (s *Sorter) Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) []uint64 {
 	if len(words) < minRadixLength {
 		slices.Sort(words)
 		return words
 	}
-	output := make([]uint64, len(words))
+	if len(s.scratch) < len(words) {
+		s.scratch = make([]uint64, len(words)+len(words)/4)
+	}
+	output := s.scratch[:len(words)]
 	for shift := uint(lowBit); shift < uint(highBit); shift += digitBits {
 		var offsets [1 << digitBits]uint32
 		for chunk := range slices.Chunk(words, pacingStep) {
@@ -46,4 +52,9 @@ func Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) []uint64 {
 		words, output = output, words
 	}
 	return words
+}
+
+// Sort is Sorter.Sort with new memory.
+func Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) []uint64 {
+	return new(Sorter).Sort(words, lowBit, highBit, pacer)
 }

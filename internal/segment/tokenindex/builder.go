@@ -31,6 +31,7 @@ type Builder struct {
 	pairs []uint64
 	// recent is a direct-mapped cache of pairs, which drops most repeats without a branch. Sorting drops the rest.
 	recent *[recentPairCount]uint64
+	sorter radix.Sorter
 }
 
 // Reset empties the builder and keeps its buffers.
@@ -81,7 +82,7 @@ func (b *Builder) AppendPages(dst []byte, frameCount int, precision uint8, pacer
 		}
 	}
 	pageWidth := table.SlotsPerPage * table.FrameCount
-	values := radix.Sort(pairs, 0, bits.Len64(pageCount*pageWidth), pacer)
+	values := b.sorter.Sort(pairs, 0, bits.Len64(pageCount*pageWidth), pacer)
 	tableStart := len(dst)
 	for page := range pageCount {
 		pageStart := len(dst)
