@@ -64,7 +64,7 @@ func TestNewNodeWaitsForSpace(t *testing.T) {
 func serveAlone(ctx context.Context, files vfs.FS, interceptor rpc.Interceptor) error {
 	network := memnet.New(1).Host("node")
 	return Serve(ctx, Config{
-		HTTPAddress: "node:1", GRPCAddress: "node:2", PeerAddress: "node:3", GroupCount: 1,
+		HTTPAddress: "node:1", GRPCAddress: "node:2", PeerAddress: "node:3", GroupCount: 1, MemoryBytes: minMemoryBytes,
 		SealInterval: time.Second, Retention: time.Hour, Logger: slog.New(slog.DiscardHandler),
 	}, Environment{FS: files, PeerNetwork: network, ClientNetwork: network, Interceptor: interceptor, Now: time.Now, CoreCount: 1})
 }
