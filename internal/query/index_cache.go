@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
@@ -18,14 +20,26 @@ const (
 	evictionInterval = time.Second
 	// closedIndexTimeout is how long the index of a retired shard stays unused before it is dropped.
 	closedIndexTimeout = 3 * time.Second
+	warmingInterval    = 200 * time.Millisecond
+	// demandTimeout is how long after its last scan a group, or a field of it, is indexed in the background.
+	demandTimeout = 2 * time.Minute
+	// rowCacheShare is the share of the budget for decoded rows. The rest is for batch headers and token filters.
+	rowCacheShare = 0.75
 )
 
 // indexCache holds the in-memory indexes of the journal shards that queries read on this node.
 type indexCache struct {
-	store   *store.Store
-	budget  int64
+	store       *store.Store
+	rowCache    *segment.Cache
+	indexBudget int64
+	// demandStarted wakes the warming goroutine, which runs no timer while demands is empty.
+	demandStarted chan struct{}
+
 	mutex   sync.Mutex
 	entries map[row.ShardID]indexEntry
+	demands map[row.GroupID]*groupDemand
+	// overBudgetAt is when an index was last dropped for its size. Warming it again would only repeat that.
+	overBudgetAt time.Time
 }
 
 type indexEntry struct {
@@ -34,45 +48,167 @@ type indexEntry struct {
 	usedAt time.Time
 }
 
+// groupDemand holds the time of the last scan of a group, and of the last that filtered by each field.
+type groupDemand struct {
+	scannedAt time.Time
+	fields    map[filter.Field]time.Time
+}
+
 func newIndexCache(files *store.Store, budget int64) *indexCache {
-	return &indexCache{store: files, budget: budget, entries: map[row.ShardID]indexEntry{}}
+	rowBudget := int64(float64(budget) * rowCacheShare)
+	return &indexCache{
+		store: files, rowCache: segment.NewCache(rowBudget), indexBudget: budget - rowBudget, demandStarted: make(chan struct{}, 1),
+		entries: map[row.ShardID]indexEntry{}, demands: map[row.GroupID]*groupDemand{},
+	}
+}
+
+func (c *indexCache) getIndex(shard row.ShardID) *segment.JournalIndex {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := c.entries[shard].index
+	if index == nil {
+		index = segment.NewJournalIndex(shard, c.rowCache)
+	}
+	c.entries[shard] = indexEntry{shard, index, time.Now()}
+	return index
 }
 
 func (c *indexCache) getPrefix(ctx context.Context, task *schedule.Task, shard row.ShardID, length uint32) (segment.Source, error) {
-	c.mutex.Lock()
-	index := c.entries[shard].index
-	if index == nil {
-		index = segment.NewJournalIndex(shard, c.store.Cache)
-	}
-	c.entries[shard] = indexEntry{shard, index, time.Now()}
-	c.mutex.Unlock()
-	return index.GetPrefix(length, func(from, to uint32, visit func(uint32, []byte) error) error {
-		return c.store.Journals.ReadBatches(ctx, shard, from, to, visit)
-	}, task.Yield)
+	return c.getIndex(shard).GetPrefix(length, c.newReadFunc(ctx, task, shard), task.Yield)
 }
 
-func (c *indexCache) evictContinuously(ctx context.Context) {
-	for schedule.Sleep(ctx, evictionInterval) {
-		c.mutex.Lock()
-		entries := slices.Collect(maps.Values(c.entries))
-		c.mutex.Unlock()
-		if len(entries) == 0 {
+func (c *indexCache) newReadFunc(ctx context.Context, task *schedule.Task, shard row.ShardID) segment.ReadFunc {
+	journals := c.store.Journals
+	return func(from, to uint32, visit func(uint32, []byte) error) error {
+		if journals.GetLength(shard) < to { // The wait for batches in flight must not hold a slot.
+			if err := task.Block(func() error {
+				return journals.ReadBatches(ctx, shard, to-1, to, func(uint32, []byte) error { return nil })
+			}); err != nil {
+				return err
+			}
+		}
+		return journals.ReadBatches(ctx, shard, from, to, visit)
+	}
+}
+
+// recordScan starts or extends the warming of the groups of sources.
+func (c *indexCache) recordScan(sources []sourceName, expression *filter.Expression) {
+	fields, now := segment.AppendFilterFields(nil, expression), time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, name := range sources {
+		if index > 0 && name.Group == sources[index-1].Group {
 			continue
 		}
-		isServing := map[row.ShardID]bool{}
-		for shard := range c.store.Catalog.Current().Shards() {
-			isServing[shard.ID] = true
-		}
-		slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(b.usedAt.UnixNano(), a.usedAt.UnixNano()) })
-		var keptSize int64
-		for _, entry := range entries {
-			if keptSize < c.budget && (isServing[entry.shard] || time.Since(entry.usedAt) < closedIndexTimeout) {
-				keptSize += entry.index.GetMemorySize()
-				continue
+		demand := c.demands[name.Group]
+		if demand == nil {
+			demand = &groupDemand{fields: map[filter.Field]time.Time{}}
+			c.demands[name.Group] = demand
+			select {
+			case c.demandStarted <- struct{}{}:
+			default:
 			}
-			c.mutex.Lock()
-			delete(c.entries, entry.shard)
-			c.mutex.Unlock()
 		}
+		demand.scannedAt = now
+		for _, field := range fields {
+			if _, ok := demand.fields[field]; ok || len(demand.fields) < segment.MaxFilterFields {
+				demand.fields[field] = now
+			}
+		}
+	}
+}
+
+// run warms and evicts indexes until ctx ends.
+func (c *indexCache) run(ctx context.Context) {
+	var warming sync.WaitGroup
+	defer warming.Wait()
+	warming.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-c.demandStarted:
+			}
+			for hasDemand := true; hasDemand && schedule.Sleep(ctx, warmingInterval); {
+				hasDemand = c.warmIndexes(ctx)
+			}
+		}
+	})
+	for schedule.Sleep(ctx, evictionInterval) {
+		c.evictIndexes()
+	}
+}
+
+// warmIndexes extends the indexes of the shards for which coordinators ask this node first. It reports whether any
+// group is in demand.
+func (c *indexCache) warmIndexes(ctx context.Context) (hasDemand bool) {
+	type job struct {
+		shard  row.ShardID
+		fields []filter.Field
+	}
+	var jobs []job
+	c.mutex.Lock()
+	maps.DeleteFunc(c.demands, func(_ row.GroupID, demand *groupDemand) bool {
+		maps.DeleteFunc(demand.fields, func(_ filter.Field, usedAt time.Time) bool { return time.Since(usedAt) > demandTimeout })
+		return time.Since(demand.scannedAt) > demandTimeout
+	})
+	if hasDemand = len(c.demands) > 0; time.Since(c.overBudgetAt) > demandTimeout {
+		for shard := range c.store.Catalog.Current().Shards() {
+			// A sealed shard will soon be published, so its index is completed but not started.
+			if demand := c.demands[shard.Group]; demand != nil && c.isFirstFollower(shard) && (shard.Seal == nil || c.entries[shard.ID].index != nil) {
+				jobs = append(jobs, job{shard.ID, slices.Collect(maps.Keys(demand.fields))})
+			}
+		}
+	}
+	c.mutex.Unlock()
+	for _, next := range jobs {
+		if err := c.warmIndex(ctx, next.shard, next.fields); err != nil {
+			c.store.Logger.Debug("warm journal index", "shard", next.shard, "error", err) // A scan reports it to its client.
+		}
+	}
+	return hasDemand
+}
+
+func (c *indexCache) isFirstFollower(shard *catalog.Shard) bool {
+	return shard.Replicas[min(1, len(shard.Replicas)-1)].Node == c.store.Self.Node
+}
+
+func (c *indexCache) warmIndex(ctx context.Context, shard row.ShardID, fields []filter.Field) error {
+	length := c.store.Journals.GetLength(shard)
+	if length == 0 {
+		return nil
+	}
+	task, err := c.store.Pool.Start(ctx, schedule.Build)
+	if err != nil {
+		return err
+	}
+	defer task.Finish()
+	return c.getIndex(shard).Warm(length, c.newReadFunc(ctx, task, shard), fields, task.Yield)
+}
+
+func (c *indexCache) evictIndexes() {
+	c.mutex.Lock()
+	entries := slices.Collect(maps.Values(c.entries))
+	c.mutex.Unlock()
+	if len(entries) == 0 {
+		return
+	}
+	isServing := map[row.ShardID]bool{}
+	for shard := range c.store.Catalog.Current().Shards() {
+		isServing[shard.ID] = true
+	}
+	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(b.usedAt.UnixNano(), a.usedAt.UnixNano()) })
+	var keptSize int64
+	for _, entry := range entries {
+		if keptSize < c.indexBudget && (isServing[entry.shard] || time.Since(entry.usedAt) < closedIndexTimeout) {
+			keptSize += entry.index.GetMemorySize()
+			continue
+		}
+		c.mutex.Lock()
+		if delete(c.entries, entry.shard); isServing[entry.shard] {
+			c.overBudgetAt = time.Now()
+		}
+		c.mutex.Unlock()
+		entry.index.ReleaseCache()
 	}
 }

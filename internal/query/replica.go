@@ -28,8 +28,8 @@ type replica struct {
 	encoders sync.Pool
 }
 
-// ServeReplica registers the handlers of scans and fetches. The returned function evicts journal indexes, to keep
-// them within indexBudget bytes, until its context ends.
+// ServeReplica registers the handlers of scans and fetches. The returned function warms and evicts journal
+// indexes, which it keeps within indexBudget bytes, until its context ends.
 func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Context)) {
 	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget)}
 	r.encoders.New = func() any { return &row.JSONEncoder{} }
@@ -37,7 +37,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
 	countMethod.Handle(files.Endpoint, r.handleCount)
 	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	return r.indexes.evictContinuously
+	return r.indexes.run
 }
 
 // session holds the pool slot and the open files of one request.
@@ -116,6 +116,7 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	if err != nil {
 		return nil, err
 	}
+	r.indexes.recordScan(selected.Sources, expression)
 	s, err := r.startSession(ctx, selected.Class, selected.Sources)
 	if err != nil {
 		return nil, err

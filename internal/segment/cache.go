@@ -3,13 +3,14 @@ package segment
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // cacheEntryOverhead is the memory of an entry's list element and map slot.
-const cacheEntryOverhead = 192
+const cacheEntryOverhead = 256
 
-// Cache holds decoded dictionaries and blocks, and evicts the least recently used. A block's entry grows as its
-// columns are decoded. A Cache is safe for concurrent use, and a nil Cache holds nothing.
+// Cache holds decoded dictionaries, blocks and journal batches, and evicts the least recently used. A block's entry
+// grows as its columns are decoded. A Cache is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
 	mutex        sync.Mutex
 	budget, size int64
@@ -22,6 +23,24 @@ type Cache struct {
 type cacheKey struct {
 	contentHash uint64
 	header      extent
+	// owner is set instead for the value of a cacheSlot.
+	owner interface{ clearValue() }
+}
+
+// cacheSlot points to a value for as long as a Cache holds it. Reading it takes no lock, and does not count as a use.
+type cacheSlot[T any] struct{ atomic.Pointer[T] }
+
+func (s *cacheSlot[T]) clearValue() { s.Store(nil) }
+
+func (s *cacheSlot[T]) setValue(c *Cache, value *T, size int) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.CompareAndSwap(nil, value) {
+		c.addLocked(cacheKey{owner: s}, value, size)
+	}
 }
 
 type cacheEntry struct {
@@ -69,10 +88,33 @@ func (c *Cache) addValue(key cacheKey, value any, size int) any {
 	if element := c.entries[key]; element != nil {
 		return element.Value.(*cacheEntry).value
 	}
+	c.addLocked(key, value, size)
+	return value
+}
+
+func (c *Cache) addLocked(key cacheKey, value any, size int) {
 	entry := &cacheEntry{key: key, value: value}
 	c.entries[key] = c.recency.PushFront(entry)
 	c.growLocked(entry, cacheEntryOverhead+size)
-	return value
+}
+
+func (c *Cache) removeValue(key cacheKey) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.entries[key]; element != nil {
+		c.removeLocked(element)
+	}
+}
+
+func (c *Cache) removeLocked(element *list.Element) {
+	entry := c.recency.Remove(element).(*cacheEntry)
+	delete(c.entries, entry.key)
+	if c.size -= entry.size; entry.key.owner != nil {
+		entry.key.owner.clearValue()
+	}
 }
 
 // growValue adds to the size of value, if the cache still holds it.
@@ -90,8 +132,6 @@ func (c *Cache) growValue(key cacheKey, value any, size int) {
 func (c *Cache) growLocked(entry *cacheEntry, size int) {
 	entry.size += int64(size)
 	for c.size += int64(size); c.size > max(c.budget, 0); {
-		evicted := c.recency.Remove(c.recency.Back()).(*cacheEntry)
-		delete(c.entries, evicted.key)
-		c.size -= evicted.size
+		c.removeLocked(c.recency.Back())
 	}
 }

@@ -12,7 +12,7 @@ const (
 	windowGrowth    = 4
 )
 
-// cursor iterates over the matches of one part in scan order.
+// cursor iterates over the matches of one part, or of one run of a journal, in scan order.
 type cursor struct {
 	// bound is where the cursor's remaining rows start: an inclusive lower bound, or when descending an exclusive
 	// upper bound. If hasMatch is set, it is exact.
@@ -20,10 +20,9 @@ type cursor struct {
 	hasMatch, isExhausted bool
 	sourceIndex           int
 
-	// In a journal, part is loaded from run, which belongs to prefix, when the merge first reaches the cursor.
-	part   *Part
-	run    *journalRun
-	prefix *journalPrefix
+	// Exactly one of part and journal is set.
+	part    *Part
+	journal *runReader
 	*partScan
 }
 
@@ -33,6 +32,8 @@ type partScan struct {
 	evaluator evaluator
 	// candidates has an element for each block, which is false if the block cannot match.
 	candidates []bool
+	// zones has the zones of a run that can match.
+	zones zoneMask
 	// blocks holds the blocks not yet entered, and rows the current block's rows not yet filtered.
 	blocks, rows indexRange
 	windowRows   int
@@ -79,24 +80,44 @@ func (c *cursor) raiseBound(s *scanner, minTime, maxTime int64) {
 
 // advance does one step of work on a cursor without a match: it opens the part, or filters one window of rows.
 func (c *cursor) advance(s *scanner) (err error) {
-	if c.partScan == nil {
-		err = c.openPart(s)
-	} else {
+	switch {
+	case c.partScan != nil:
 		err = c.filterWindow(s)
+	case c.journal != nil:
+		err = c.openRun(s)
+	default:
+		err = c.openPart(s)
 	}
-	if err == nil {
-		s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
-		c.updateBound(s)
+	if err != nil {
+		return err
 	}
-	return err
+	bytesRead := &c.reader.bytesRead
+	if c.journal != nil {
+		bytesRead = &c.journal.loader.bytesRead
+	}
+	s.stats.BytesRead, *bytesRead = s.stats.BytesRead+*bytesRead, 0
+	c.updateBound(s)
+	return nil
+}
+
+// openRun consults the filters first, so that a run that they rule out is not sorted.
+func (c *cursor) openRun(s *scanner) (err error) {
+	c.partScan = &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: firstWindowRows}
+	s.pacer.AddWork(500)
+	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
+	if c.zones, err = c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime); err != nil || c.zones == 0 {
+		s.stats.BlocksSkipped++
+		return err
+	}
+	if err := c.journal.open(&c.reader); err != nil {
+		return err
+	}
+	s.stats.BlocksScanned++
+	c.rows = indexRange{c.reader.findRow(s.Range.Low), c.reader.findRow(s.Range.High)}
+	return nil
 }
 
 func (c *cursor) openPart(s *scanner) (err error) {
-	if c.run != nil {
-		if c.part, err = c.run.loadPart(c.prefix.index.cache, &s.pacer); err != nil {
-			return err
-		}
-	}
 	c.partScan = &partScan{
 		reader:     partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer},
 		evaluator:  evaluator{expression: s.Filter},
@@ -137,16 +158,20 @@ func (c *cursor) filterWindow(s *scanner) (err error) {
 	for index := range c.window {
 		c.window[index] = uint16(window.start + index)
 	}
+	if c.journal != nil && c.zones != allZones {
+		references := c.journal.order.references
+		c.window = keepRows(c.window, func(rowIndex uint16) bool { return c.zones>>references[rowIndex].zone&1 != 0 })
+	}
 	s.stats.RowsScanned += int64(len(c.window))
 	if c.matches, err = c.evaluator.selectRows(reader, c.window, true); err != nil {
 		return err
 	}
 	needsSnapshot := s.Snapshot != nil && !s.Snapshot.ContainsShards(reader.dictionary.minShard, reader.dictionary.maxShard)
-	needsLength := c.run != nil && c.run.end > c.prefix.length
+	needsLength := c.journal != nil && c.journal.run.end > c.journal.loader.length
 	if needsSnapshot || needsLength {
 		c.matches = slices.DeleteFunc(c.matches, func(rowIndex uint16) bool {
 			position := reader.getOrigin(int(rowIndex)).position
-			return needsLength && position.Offset >= c.prefix.length || needsSnapshot && !s.Snapshot.Contains(position)
+			return needsLength && position.Offset >= c.journal.loader.length || needsSnapshot && !s.Snapshot.Contains(position)
 		})
 	}
 	if s.Descending {

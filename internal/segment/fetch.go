@@ -31,18 +31,27 @@ func visitRows(keys []row.Key, visit func(row.Row) bool, findKey func(row.Key) (
 		if rowIndex < 0 {
 			return failure.Errorf(failure.Missing, "source has no row with key %+v", key)
 		}
-		r, err := reader.readRow(rowIndex, values[:0])
+		own, err := reader.readRecord(rowIndex, &values)
 		if err != nil {
 			return err
 		}
-		values = r.values
-		d := reader.dictionary
-		own := row.Record{Shape: d.shapes[r.shapeCode], Values: values}
-		if !visit(row.Row{Key: key, Shared: d.getShared(d.origins[r.originCode].sharedCode), Own: own}) {
+		if !visit(row.Row{Key: key, Shared: reader.dictionary.getShared(reader.getOrigin(rowIndex).sharedCode), Own: own}) {
 			break
 		}
 	}
 	return nil
+}
+
+// readRecord returns the own record of a row of the current block. Values from columns are assembled in buffer.
+func (r *partReader) readRecord(rowIndex int, buffer *[]byte) (row.Record, error) {
+	if r.journal != nil {
+		reference := r.journal.order.references[rowIndex]
+		values, err := r.journal.loadValues(reference)
+		return row.Record{Shape: r.dictionary.shapes[reference.shapeCode], Values: values}, err
+	}
+	assembled, err := r.readRow(rowIndex, (*buffer)[:0])
+	*buffer = assembled.values
+	return row.Record{Shape: r.dictionary.shapes[assembled.shapeCode], Values: assembled.values}, err
 }
 
 // seekKey loads the block with the first copy of key and returns its row index, or -1 if the part has no such row.
@@ -56,8 +65,5 @@ func (r *partReader) seekKey(key row.Key) (int, error) {
 			return -1, err
 		}
 	}
-	if rowIndex := r.findRow(key); rowIndex < len(r.block.times) && r.getKey(rowIndex) == key {
-		return rowIndex, nil
-	}
-	return -1, nil
+	return r.findKey(key), nil
 }

@@ -6,179 +6,188 @@ import (
 	"sync"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
 const (
-	// finalRunWeight is the weight at which a run is never merged again.
-	finalRunWeight = 8192
+	// finalRunWeight is the weight at which a run stops growing. A run has fewer than twice as many rows.
+	finalRunWeight = maxBlockRows / 2
 	// bytesPerWeight is the decoded size that weighs as much as a row.
 	bytesPerWeight = 512
-	// mergeFanIn is the number of runs of one tier that are merged. It is also the ratio between the tiers' weights.
-	mergeFanIn = 16
 	// batchesPerRead bounds one read, so that a caller that has yielded skips what others have read meanwhile.
 	batchesPerRead = 256
+	// batchOverhead is the memory of a journalBatch, its batchSlice and its entry in firstOffsets.
+	batchOverhead = 160
 )
 
-// JournalIndex is the in-memory index of one shard. It grows only when a query asks for a longer prefix. It is safe
-// for concurrent use, and holds no lock while it reads or yields.
+// ReadFunc visits the encoded batches of a shard at the offsets [from, to). batch is valid only during visit.
+type ReadFunc = func(from, to uint32, visit func(offset uint32, batch []byte) error) error
+
+// JournalIndex is the in-memory index of one shard. It holds batch headers and token filters. Decoded batches and
+// their sort order are in a Cache, and are read from the journal again after an eviction. A JournalIndex is safe for
+// concurrent use, and holds no lock while it reads or yields.
 type JournalIndex struct {
 	shard row.ShardID
 	cache *Cache
 
-	mutex sync.Mutex
-	// runs covers the offsets from 0 without a gap. Its elements are never overwritten.
-	runs []*journalRun
-	// pending holds the batches after runs that have been read but that no prefix includes yet.
-	pending *journalRun
+	mutex      sync.Mutex
+	batchCount uint32
+	// runs holds the final runs in offset order, and pending the rows after them.
+	runs    []*journalRun
+	pending runExtent
+	// tail is the latest copy of pending, or nil.
+	tail *journalRun
 	// firstOffsets maps hashRequest to the first batch with that hash, which tells Fetch the run to try first.
 	firstOffsets map[uint64]uint32
 }
 
 // NewJournalIndex returns an empty index of the shard.
 func NewJournalIndex(shard row.ShardID, cache *Cache) *JournalIndex {
-	return &JournalIndex{shard: shard, cache: cache, pending: newJournalRun(shard, 0), firstOffsets: map[uint64]uint32{}}
+	return &JournalIndex{shard: shard, cache: cache, firstOffsets: map[uint64]uint32{}}
 }
 
 func hashRequest(node row.NodeID, sequence row.Sequence) uint64 {
 	return row.HashOrigin(node, sequence, row.Position{})
 }
 
-// GetPrefix returns the source of exactly the first length batches. It calls read for those that no other call has
-// read yet, and only copies them: Scan and Fetch index the runs that they need.
+// GetPrefix returns the source of exactly the first length batches. It reads only the headers that no other call has
+// read yet. Scan and Fetch call read again for the rows that they need.
 //
-// yield is optional. It is called during this call, and during a Fetch from the result that has to index a run.
-func (x *JournalIndex) GetPrefix(
-	length uint32, read func(from, to uint32, visit func(offset uint32, batch []byte) error) error, yield func(),
-) (Source, error) {
+// yield is optional. It is called during this call and during a Fetch from the result.
+func (x *JournalIndex) GetPrefix(length uint32, read ReadFunc, yield func()) (Source, error) {
+	return x.readPrefix(length, read, yield)
+}
+
+func (x *JournalIndex) readPrefix(length uint32, read ReadFunc, yield func()) (*journalPrefix, error) {
 	pacer := pacing.Pacer{Yield: yield}
 	for {
 		runs, next := x.getRuns(length)
 		if next >= length {
-			return &journalPrefix{index: x, runs: runs, length: length, yield: yield}, nil
+			return &journalPrefix{index: x, runs: runs, length: length, read: read, yield: yield}, nil
 		}
-		end := next + min(length-next, batchesPerRead)
-		if err := read(next, end, func(offset uint32, batch []byte) error {
-			if offset != next || offset == end {
-				return newCorruptError("shard %d: read offset %d, expected offset %d below %d", x.shard, offset, next, end)
-			}
-			next++
-			pacer.AddWork(500 + len(batch)/2)
+		if err := x.readBatches(read, next, next+min(length-next, batchesPerRead), func(offset uint32, batch []byte) error {
+			pacer.AddWork(500 + len(batch)/4)
 			return x.addBatch(offset, batch)
 		}); err != nil {
 			return nil, err
 		}
-		if next != end {
-			return nil, failure.Errorf(failure.Missing, "shard %d: read ended at offset %d, expected %d", x.shard, next, end)
-		}
 	}
+}
+
+// readBatches calls read, and checks that it visits exactly the offsets [from, to).
+func (x *JournalIndex) readBatches(read ReadFunc, from, to uint32, visit func(offset uint32, batch []byte) error) error {
+	next := from
+	err := read(from, to, func(offset uint32, batch []byte) error {
+		if offset != next || offset == to {
+			return newCorruptError("shard %d: read offset %d, expected offset %d below %d", x.shard, offset, next, to)
+		}
+		next++
+		return visit(offset, batch)
+	})
+	if err == nil && next != to {
+		return failure.Errorf(failure.Missing, "shard %d: read ended at offset %d, expected %d", x.shard, next, to)
+	}
+	return err
 }
 
 // getRuns returns the number of batches read so far and, if that is at least length, the runs of that prefix.
 func (x *JournalIndex) getRuns(length uint32) (runs []*journalRun, batchCount uint32) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.pending.start < length && length <= x.pending.end {
-		x.publishPendingLocked()
+	if x.batchCount < length {
+		return nil, x.batchCount
 	}
-	return x.runs[:sort.Search(len(x.runs), func(index int) bool { return x.runs[index].start >= length })], x.pending.end
+	runs = x.runs[:sort.Search(len(x.runs), func(index int) bool { return x.runs[index].start >= length })]
+	if x.pending.rowCount == 0 || x.pending.start >= length {
+		return runs, x.batchCount
+	}
+	if x.tail == nil || x.tail.end < min(length, x.pending.end) {
+		x.tail = &journalRun{runExtent: x.pending}
+	}
+	return append(slices.Clip(runs), x.tail), x.batchCount
 }
 
-// addBatch adds the batch at offset, unless a concurrent caller already has.
-func (x *JournalIndex) addBatch(offset uint32, batch []byte) error {
-	header, err := row.ParseBatchHeader(batch)
+// addBatch adds the header of the batch at offset, unless a concurrent caller already has.
+func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
+	header, err := row.ParseBatchHeader(encoded)
 	if err != nil {
 		return newCorruptError("shard %d, offset %d: %w", x.shard, offset, err)
+	}
+	if header.RowCount > row.MaxRequestRows {
+		return newCorruptError("shard %d, offset %d: batch has %d rows, more than %d", x.shard, offset, header.RowCount, row.MaxRequestRows)
 	}
 	hash := hashRequest(header.Node, header.Sequence)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if offset < x.pending.end {
+	if offset < x.batchCount {
 		return nil
 	}
+	x.batchCount++
 	if _, ok := x.firstOffsets[hash]; !ok {
 		x.firstOffsets[hash] = offset
 	}
-	if x.pending.addBatch(header, batch); x.pending.isFinal() {
-		x.publishPendingLocked()
+	batch := &journalBatch{header: header, offset: offset}
+	rowWeight := max(1, header.DecodedSize/bytesPerWeight/max(1, header.RowCount))
+	for start, end := uint32(0), uint32(0); start < header.RowCount; start = end {
+		end = min(header.RowCount, start+max(1, finalRunWeight/rowWeight))
+		if x.pending.addSlice(batchSlice{batch, start, end}, rowWeight); x.pending.isFinal() {
+			x.runs, x.pending, x.tail = append(x.runs, &journalRun{runExtent: x.pending}), runExtent{}, nil
+		}
 	}
 	return nil
 }
 
-// publishPendingLocked appends the pending run, and merges the trailing runs if together they are final, or if a
-// tier has too many. So each row is encoded at most once per tier.
-func (x *JournalIndex) publishPendingLocked() {
-	run := x.pending
-	x.runs, x.pending = append(x.runs, run), newJournalRun(x.shard, run.end)
-	for tierWeight := finalRunWeight; tierWeight > mergeFanIn; tierWeight /= mergeFanIn {
-		start, weight := len(x.runs)-1, run.weight
-		for start > 0 && x.runs[start-1].weight < tierWeight {
-			start, weight = start-1, weight+x.runs[start-1].weight
+// Warm does ahead of time what scans of the first length batches would do: it decodes and sorts them, and builds the
+// token filters of fields. It does not repeat work whose result the cache has evicted.
+func (x *JournalIndex) Warm(length uint32, read ReadFunc, fields []filter.Field, yield func()) error {
+	prefix, err := x.readPrefix(length, read, yield)
+	if err != nil {
+		return err
+	}
+	loader := &journalLoader{journalPrefix: prefix, pacer: &pacing.Pacer{Yield: yield}}
+	for _, run := range prefix.runs {
+		if !run.wasSorted.Load() {
+			if _, err := loader.loadOrder(run); err != nil {
+				return err
+			}
 		}
-		if count := len(x.runs) - start; count > 1 && weight >= tierWeight && (tierWeight == finalRunWeight || count >= mergeFanIn) {
-			x.runs = append(slices.Clip(x.runs[:start]), mergeRuns(x.runs[start:]))
-			return
+		for _, field := range fields {
+			if _, err := loader.loadFilter(run, field); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
-// GetMemorySize returns the number of bytes that the index holds outside the shared cache.
+// GetMemorySize returns the number of bytes that the index holds outside its cache.
 func (x *JournalIndex) GetMemorySize() int64 {
-	x.mutex.Lock()
-	runs, size := x.runs, x.pending.getMemorySize()+32*int64(len(x.firstOffsets))
-	x.mutex.Unlock()
+	runs, size := x.getAllRuns()
+	size *= batchOverhead
 	for _, run := range runs {
 		size += run.getMemorySize()
 	}
-	return size
+	return int64(size)
 }
 
-// journalPrefix is the Source of the first length batches of a shard. Its last run may hold more.
-type journalPrefix struct {
-	index  *JournalIndex
-	runs   []*journalRun
-	length uint32
-	yield  func()
-}
-
-func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
-	for _, run := range p.runs {
-		if run.summary.RowCount > 0 {
-			s.addCursor(cursor{sourceIndex: sourceIndex, run: run, prefix: p}, run.summary.MinTime, run.summary.MaxTime)
+// ReleaseCache removes the entries of the index from its cache. The index stays usable.
+func (x *JournalIndex) ReleaseCache() {
+	runs, _ := x.getAllRuns()
+	for _, run := range runs {
+		x.cache.removeValue(cacheKey{owner: &run.order})
+		for _, slice := range run.slices {
+			x.cache.removeValue(cacheKey{owner: &slice.rows})
 		}
 	}
 }
 
-func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
-	pacer, readers := &pacing.Pacer{Yield: p.yield}, make([]*partReader, len(p.runs))
-	return visitRows(keys, visit, func(key row.Key) (*partReader, int, error) {
-		// Later runs are tried because a repeated request can have rows that its first copy rejected.
-		for runIndex := p.findFirstRun(key); runIndex < len(p.runs); runIndex++ {
-			run := p.runs[runIndex]
-			if run.summary.RowCount == 0 || key.Time < run.summary.MinTime || key.Time > run.summary.MaxTime {
-				continue
-			}
-			if readers[runIndex] == nil {
-				part, err := run.loadPart(p.index.cache, pacer)
-				if err != nil {
-					return nil, -1, err
-				}
-				readers[runIndex] = &partReader{part: part, cache: part.cache, pacer: pacer}
-			}
-			reader := readers[runIndex]
-			if rowIndex, err := reader.seekKey(key); err != nil || rowIndex >= 0 && reader.getOrigin(rowIndex).position.Offset < p.length {
-				return reader, rowIndex, err
-			}
-		}
-		return nil, -1, nil
-	})
-}
-
-// findFirstRun returns the index of the first run that can hold key, or the run count.
-func (p *journalPrefix) findFirstRun(key row.Key) int {
-	p.index.mutex.Lock()
-	offset, ok := p.index.firstOffsets[hashRequest(key.Node, key.Sequence)]
-	p.index.mutex.Unlock()
-	return sort.Search(len(p.runs), func(index int) bool { return ok && p.runs[index].end > offset })
+func (x *JournalIndex) getAllRuns() (runs []*journalRun, batchCount int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if runs = x.runs; x.tail != nil {
+		runs = append(slices.Clip(runs), x.tail)
+	}
+	return runs, int(x.batchCount)
 }

@@ -54,21 +54,51 @@ func newGrowingShard(batchCount, rowsPerBatch int) (batches []testBatch) {
 	return batches
 }
 
-func TestJournalBoundsRunsAndReencoding(t *testing.T) {
+// The runs of these shards are final, so scans use their token filters. The last has batches that span runs.
+func TestJournalFiltersMatchModel(t *testing.T) {
+	for seed, size := range []struct{ batchCount, maxRowCount, cacheSize int }{{3000, 20, 1 << 30}, {200, 300, 300_000}, {12, 12_000, 1 << 30}} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 5))
+			batches, cache := selectShard(generateBatches(random, size.batchCount, size.maxRowCount), 2), NewCache(int64(size.cacheSize))
+			index, model := NewJournalIndex(2, cache), buildModel(t, batches)
+			sources := []Source{getPrefix(t, index, batches, len(batches))}
+			for range 40 {
+				request := ScanRequest{Filter: parseQuery(t, generateQuery(random, random.IntN(3))), Range: row.FullRange(), Descending: random.IntN(2) == 0}
+				requireNoError(t, compareScan(t, sources, request, model))
+			}
+			if len(index.runs[0].getFilters()) == 0 || cache.GetMemorySize() > int64(size.cacheSize) {
+				t.Errorf("first run has %d filters, and the cache holds %d bytes", len(index.runs[0].getFilters()), cache.GetMemorySize())
+			}
+			if index.ReleaseCache(); cache.GetMemorySize() != 0 {
+				t.Errorf("cache holds %d bytes after ReleaseCache", cache.GetMemorySize())
+			}
+			requireNoError(t, compareScan(t, sources, ScanRequest{Range: row.FullRange()}, model))
+		})
+	}
+}
+
+func TestJournalWarmBuildsRequestedFilters(t *testing.T) {
+	batches, request := newNumberedBatch(5*finalRunWeight), ScanRequest{Filter: parseQuery(t, "trace_id=0700000000000000 NOT n8"), Range: row.FullRange()}
+	index, fields := NewJournalIndex(1, NewCache(1<<30)), AppendFilterFields(nil, request.Filter)
+	if len(fields) != 1 || fields[0].Name != "trace_id" {
+		t.Fatalf("filter fields are %v, expected trace_id", fields)
+	}
+	requireNoError(t, index.Warm(1, newShardReader(batches), fields, nil))
+	request.Range.High.Time = 100 // A scan of this range builds no filter itself.
+	result, err := Scan([]Source{getPrefix(t, index, nil, 1)}, request)
+	if requireNoError(t, err); len(result.Matches) != 1 || result.BlocksSkipped == 0 || result.BytesRead > 0 {
+		t.Errorf("scan found %d matches with %+v, expected 1 match, skipped runs and no read", len(result.Matches), result.Stats)
+	}
+}
+
+func TestJournalBoundsRunCount(t *testing.T) {
 	for _, rowsPerBatch := range []int{1, 7, 33, 300, 600} {
 		batches, index := newGrowingShard(20_000/rowsPerBatch, rowsPerBatch), NewJournalIndex(1, nil)
-		seen, encodedWeight := map[*journalRun]bool{}, 0
 		for length := range batches {
-			runs := getPrefix(t, index, batches, length+1).(*journalPrefix).runs
-			if last := runs[len(runs)-1]; !seen[last] {
-				seen[last], encodedWeight = true, encodedWeight+last.weight
-			}
-			if len(runs) > 4*mergeFanIn {
+			if runs := getPrefix(t, index, batches, length+1).(*journalPrefix).runs; len(runs) > 1+(length+1)*rowsPerBatch/finalRunWeight {
 				t.Fatalf("%d batches of %d rows are in %d runs", length+1, rowsPerBatch, len(runs))
 			}
-		}
-		if encodedWeight > 4*20_000 {
-			t.Errorf("20000 rows in batches of %d were put into runs %d times", rowsPerBatch, encodedWeight)
 		}
 	}
 }
@@ -79,7 +109,7 @@ func TestJournalIndexesOnlyReachedRuns(t *testing.T) {
 	_, err := Scan([]Source{source}, ScanRequest{Range: row.FullRange(), Descending: true, Limit: 10})
 	requireNoError(t, err)
 	for runIndex, run := range index.runs {
-		if isLast := runIndex == len(index.runs)-1; run.content.Load().isBuilt() != isLast {
+		if isLast := runIndex == len(index.runs)-1; run.wasSorted.Load() != isLast {
 			t.Errorf("run %d of %d: built is %t", runIndex, len(index.runs), !isLast)
 		}
 	}

@@ -1,136 +1,198 @@
 package segment
 
 import (
-	"bytes"
-	"iter"
 	"math"
+	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/tovana/tollway/internal/catalog"
-	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/radix"
 )
 
-// journalRun holds consecutive batches of a shard. It sorts and indexes them into a part when a scan first reaches
-// its time bounds, which the batch headers give.
-type journalRun struct {
-	shard row.ShardID
+// sortKeyBits is the number of leading time bits by which the rows of a run are radix-sorted.
+const sortKeyBits = 44
+
+// batchSlice is the rows [startRow, endRow) of a batch. Only a batch that outweighs a run has several.
+type batchSlice struct {
+	*journalBatch
+	startRow, endRow uint32
+}
+
+// runExtent describes consecutive rows of a shard, from their batch headers.
+type runExtent struct {
+	slices []batchSlice
 	// start and end bound the batch offsets.
-	start, end uint32
-	summary    row.Summary
+	start, end       uint32
+	minTime, maxTime int64
 	// weight counts the rows, and large rows more than once.
-	weight  int
-	content atomic.Pointer[runContent]
-
-	buildMutex sync.Mutex
-	// resumeBuild runs the build in progress, if there is one, up to its next yield.
-	resumeBuild func() (struct{}, bool)
+	rowCount, weight uint32
 }
 
-// runContent has the encoded batches of a run until it is final and built, and its part once it is built.
-type runContent struct {
-	batches   [][]byte
-	batchSize int64
-	part      *Part
-	buildErr  error
-}
-
-func (r *journalRun) isFinal() bool { return r.weight >= finalRunWeight }
-
-func newJournalRun(shard row.ShardID, start uint32) *journalRun {
-	run := &journalRun{shard: shard, start: start, end: start}
-	run.content.Store(new(runContent))
-	return run
-}
-
-// addBatch copies the next batch into a run that is not yet published.
-func (r *journalRun) addBatch(header row.BatchHeader, batch []byte) {
-	r.summary.Add(header.Summarize(row.Position{Shard: r.shard, Offset: r.end}))
-	r.end, r.weight = r.end+1, r.weight+int(max(1, header.RowCount, header.DecodedSize/bytesPerWeight))
-	content := r.content.Load()
-	content.batches, content.batchSize = append(content.batches, bytes.Clone(batch)), content.batchSize+int64(len(batch))
-}
-
-// mergeRuns returns an unbuilt run with the batches of consecutive runs, which still have theirs.
-func mergeRuns(runs []*journalRun) *journalRun {
-	merged := newJournalRun(runs[0].shard, runs[0].start)
-	content := merged.content.Load()
-	for _, run := range runs {
-		merged.end, merged.weight = run.end, merged.weight+run.weight
-		merged.summary.Add(run.summary)
-		source := run.content.Load()
-		content.batches, content.batchSize = append(content.batches, source.batches...), content.batchSize+source.batchSize
+func (e *runExtent) addSlice(slice batchSlice, rowWeight uint32) {
+	if e.rowCount == 0 {
+		e.start, e.minTime, e.maxTime = slice.offset, math.MaxInt64, math.MinInt64
 	}
-	return merged
+	rowCount := slice.endRow - slice.startRow
+	e.slices, e.end = append(e.slices, slice), slice.offset+1
+	e.minTime, e.maxTime = min(e.minTime, slice.header.MinTime), max(e.maxTime, slice.header.MaxTime)
+	e.rowCount, e.weight = e.rowCount+rowCount, e.weight+rowCount*rowWeight
 }
 
-// loadPart returns the run's part. The build is a coroutine that any caller resumes, so concurrent callers share it
-// and none waits for one that has yielded.
-func (r *journalRun) loadPart(cache *Cache, pacer *pacing.Pacer) (*Part, error) {
-	for {
-		if content := r.content.Load(); content.isBuilt() {
-			return content.part, content.buildErr
-		}
-		r.advanceBuild(cache)
-		pacer.YieldNow()
-	}
+func (e *runExtent) isFinal() bool { return e.weight >= finalRunWeight }
+
+// journalRun is the unit in which a journal is sorted and filtered. Both happen on first use.
+type journalRun struct {
+	runExtent
+	order     cacheSlot[runOrder]
+	wasSorted atomic.Bool
+	// filters is replaced as a whole, under filterMutex.
+	filters     atomic.Pointer[[]*zoneFilter]
+	filterMutex sync.Mutex
 }
 
-func (c *runContent) isBuilt() bool { return c.part != nil || c.buildErr != nil }
-
-func (r *journalRun) advanceBuild(cache *Cache) {
-	r.buildMutex.Lock()
-	defer r.buildMutex.Unlock()
-	if r.resumeBuild == nil {
-		// Callers resume the coroutine until it returns, so it needs no stop function.
-		r.resumeBuild, _ = iter.Pull(func(suspend func(struct{}) bool) {
-			content := *r.content.Load()
-			if content.part, content.buildErr = r.buildPart(content.batches, cache, func() { suspend(struct{}{}) }); r.isFinal() {
-				content.batches, content.batchSize = nil, 0
-			}
-			r.content.Store(&content)
-		})
+func (r *journalRun) getMemorySize() int {
+	size := 128
+	for _, f := range r.getFilters() {
+		size += 128 + 4*len(f.masks)
 	}
-	r.resumeBuild()
+	if order := r.order.Load(); order != nil && !r.isFinal() {
+		size += order.getMemorySize()
+	}
+	return size
 }
 
-func (r *journalRun) buildPart(batches [][]byte, cache *Cache, yield func()) (part *Part, err error) {
-	if !r.isFinal() {
-		// The run will soon be merged. A private cache is freed with it, and evicts nothing useful.
-		cache = NewCache(math.MaxInt64)
+// runOrder presents the rows of a run as a sorted block without columns. Their values stay in the batches.
+type runOrder struct {
+	dictionary dictionary
+	block      block
+	references []rowReference
+}
+
+// rowReference locates a row in the batches of its run.
+type rowReference struct {
+	// rowIndex counts from the slice's startRow. shapeCode refers to runOrder.dictionary.
+	sliceIndex, rowIndex, shapeCode uint16
+	zone                            uint8
+}
+
+func (o *runOrder) getMemorySize() int {
+	return 512 + o.dictionary.memorySize + 22*len(o.references)
+}
+
+// loadOrder returns the order of a run, which it sorts if the cache does not hold it.
+func (l *journalLoader) loadOrder(run *journalRun) (*runOrder, error) {
+	if order := run.order.Load(); order != nil {
+		l.index.cache.getValue(cacheKey{owner: &run.order})
+		return order, nil
 	}
-	// A run is always one part. It exceeds finalRunWeight by less than one request, which bounds its size.
-	builder := NewBuilder(BuilderOptions{
-		geometry: &geometry{blockRows: 1024, blockSize: 256 << 10, dictionarySize: 1 << 20, isFast: true},
-		Yield:    yield,
-		Emit: func(file []byte, info catalog.PartInfo) (err error) {
-			part, err = OpenPart(bytes.NewReader(file), info, cache)
-			return err
-		},
-	})
-	builder.options.MaxPartSize = math.MaxInt
-	for index, batch := range batches {
-		if err := builder.AddBatch(row.Position{Shard: r.shard, Offset: r.start + uint32(index)}, batch); err != nil {
+	batches, err := l.loadRun(run)
+	if err != nil {
+		return nil, err
+	}
+	order := run.order.Load() // Another caller can have sorted the run while this one yielded.
+	if order != nil {
+		return order, nil
+	}
+	sorter := runSorterPool.Get().(*runSorter)
+	order = sorter.sortRun(run, batches)
+	runSorterPool.Put(sorter)
+	order.dictionary.minShard, order.dictionary.maxShard = l.index.shard, l.index.shard
+	if run.wasSorted.Store(true); run.isFinal() {
+		run.order.setValue(l.index.cache, order, order.getMemorySize())
+	} else {
+		run.order.Store(order) // The next query usually replaces this run, so it must not evict anything.
+	}
+	l.pacer.AddWork(60 * int(run.rowCount))
+	return order, nil
+}
+
+// loadRun returns the decoded batch of each slice of a run.
+func (l *journalLoader) loadRun(run *journalRun) (batches []*batchRows, err error) {
+	batches = make([]*batchRows, len(run.slices))
+	for index := range batches {
+		if batches[index], err = l.loadRows(run.slices[index:]); err != nil {
 			return nil, err
 		}
 	}
-	if err := builder.Finish(); err != nil {
-		return nil, err
-	}
-	if part == nil || part.info.Summary != r.summary {
-		return nil, newCorruptError("shard %d: the rows at offsets %d to %d contradict their batch headers", r.shard, r.start, r.end-1)
-	}
-	return part, nil
+	return batches, nil
 }
 
-func (r *journalRun) getMemorySize() int64 {
-	content := r.content.Load()
-	size := 256 + content.batchSize + 24*int64(len(content.batches))
-	if content.part != nil {
-		if size += content.part.info.FileSize; !r.isFinal() {
-			size += content.part.cache.GetMemorySize()
+// runSorter holds the reusable memory for sorting runs.
+type runSorter struct {
+	translator translator
+	// rows is in append order.
+	rows   []unsortedRow
+	words  []uint64
+	sorter radix.Sorter
+}
+
+type unsortedRow struct {
+	time       int64
+	index      uint32
+	originCode uint16
+	reference  rowReference
+}
+
+var runSorterPool = sync.Pool{New: func() any { return new(runSorter) }}
+
+func (s *runSorter) sortRun(run *journalRun, batches []*batchRows) *runOrder {
+	var set definitionSet
+	s.rows = s.rows[:0]
+	zoneRows := run.getZoneRows()
+	for sliceIndex, slice := range run.slices {
+		s.translator.reset(&batches[sliceIndex].definitions, &set)
+		for rowIndex, r := range batches[sliceIndex].rows[slice.startRow:slice.endRow] {
+			shapeCode, zone := s.translator.translateShape(r.shapeCode), uint32(len(s.rows))/zoneRows
+			s.rows = append(s.rows, unsortedRow{
+				r.time, r.index, uint16(s.translator.translateOrigin(r.originCode)),
+				rowReference{uint16(sliceIndex), uint16(rowIndex), uint16(shapeCode), uint8(zone)},
+			})
 		}
 	}
-	return size
+	s.translator.source, s.translator.target = nil, nil
+	rowCount := len(s.rows)
+	o := &runOrder{
+		dictionary: dictionary{definitions: set.definitions},
+		block:      block{times: make([]int64, rowCount), indexes: make([]uint32, rowCount), originCodes: make([]uint16, rowCount)},
+		references: make([]rowReference, rowCount),
+	}
+	for rowIndex, word := range s.sortRows(run, set.origins) {
+		r := &s.rows[uint16(word)]
+		o.block.times[rowIndex], o.block.indexes[rowIndex], o.block.originCodes[rowIndex] = r.time, r.index, r.originCode
+		o.references[rowIndex] = r.reference
+	}
+	d := &o.dictionary
+	d.addShapes(d.shapes)
+	d.listSharedFields()
+	d.fieldIndexes, d.memorySize = nil, 3*set.size/2+32*(cap(d.fields)+cap(d.sharedFields))
+	return o
+}
+
+// sortRows returns words whose low 16 bits are indexes into s.rows, in order of key and position.
+func (s *runSorter) sortRows(run *journalRun, origins []origin) []uint64 {
+	timeBits := bits.Len64(uint64(run.maxTime - run.minTime))
+	droppedBits := max(0, timeBits-sortKeyBits)
+	s.words = resize(s.words, len(s.rows))
+	for index := range s.rows {
+		s.words[index] = uint64(s.rows[index].time-run.minTime)>>droppedBits<<16 | uint64(index)
+	}
+	words := s.sorter.Sort(s.words, 16, 16+timeBits-droppedBits, new(pacing.Pacer))
+	compareRows := func(leftWord, rightWord uint64) int {
+		left, right := &s.rows[uint16(leftWord)], &s.rows[uint16(rightWord)]
+		if result := origins[left.originCode].getKey(left.time, left.index).Compare(origins[right.originCode].getKey(right.time, right.index)); result != 0 {
+			return result
+		}
+		return int(uint16(leftWord)) - int(uint16(rightWord))
+	}
+	for start, end := 0, 0; start < len(words); start = end {
+		for end = start + 1; end < len(words) && words[end]>>16 == words[start]>>16; {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortFunc(words[start:end], compareRows)
+		}
+	}
+	return words
 }

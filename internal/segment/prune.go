@@ -11,20 +11,6 @@ import (
 // maxProbedTokens bounds the filter pages that one predicate reads for one field and kind.
 const maxProbedTokens = 16
 
-// getSections returns the sections in which a predicate of the scope looks for its field.
-func getSections(scope filter.Scope) []row.Section {
-	switch scope {
-	case filter.ScopeTop:
-		return []row.Section{row.SectionTop}
-	case filter.ScopeAttributes:
-		return []row.Section{row.SectionAttributes}
-	case filter.ScopeResource:
-		return []row.Section{row.SectionResource}
-	default:
-		return []row.Section{row.SectionAttributes, row.SectionResource}
-	}
-}
-
 // pruneBlocks clears the elements of candidates, one per block, for which the part's bounds and filters rule out a match.
 func (r *partReader) pruneBlocks(expression *filter.Expression, candidates []bool) {
 	if r.part.IsDegraded() || !slices.Contains(candidates, true) {
@@ -49,8 +35,10 @@ func (r *partReader) pruneBlocks(expression *filter.Expression, candidates []boo
 			return
 		}
 		frames := make([]bool, len(r.part.frames))
-		for _, section := range getSections(expression.Predicate.Scope) {
-			r.markFieldFrames(expression.Predicate, hashField(section, []byte(expression.Predicate.Name)), frames)
+		for section := range row.SectionResource + 1 {
+			if isInScope(expression.Predicate.Scope, section) {
+				r.markFieldFrames(expression.Predicate, hashField(section, []byte(expression.Predicate.Name)), frames)
+			}
 		}
 		for index, f := range r.part.blocks {
 			candidates[index] = candidates[index] && (frames[f.frameIndex] || frames[f.dictionaryIndex])

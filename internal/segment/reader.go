@@ -8,8 +8,10 @@ import (
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-// partReader holds one block of a part and its dictionary, for one goroutine.
+// partReader holds one block of a part and its dictionary, for one goroutine. If journal is set instead of part,
+// the block is a run of a journal.
 type partReader struct {
+	journal   *runReader
 	part      *Part
 	cache     *Cache
 	pacer     *pacing.Pacer
@@ -23,7 +25,7 @@ type partReader struct {
 }
 
 func (r *partReader) getCacheKey(f *frame) cacheKey {
-	return cacheKey{r.part.info.ContentHash, f.header}
+	return cacheKey{contentHash: r.part.info.ContentHash, header: f.header}
 }
 
 func (r *partReader) decodeExtent(e extent, decode func(encoded []byte) bool) error {
@@ -148,6 +150,14 @@ func (r *partReader) findRow(key row.Key) int {
 		return times[rowIndex] > key.Time || times[rowIndex] == key.Time && r.getKey(rowIndex).Compare(key) >= 0
 	})
 	return r.foundRow
+}
+
+// findKey returns the index of the first row of the current block that has key, or -1.
+func (r *partReader) findKey(key row.Key) int {
+	if rowIndex := r.findRow(key); rowIndex < len(r.block.times) && r.getKey(rowIndex) == key {
+		return rowIndex
+	}
+	return -1
 }
 
 // findBlock returns the index of the first block whose last key is at least key, or the block count. The index has

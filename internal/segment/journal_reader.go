@@ -1,0 +1,148 @@
+package segment
+
+import (
+	"sort"
+
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+// journalPrefix is the Source of the first length batches of a shard. Its last run may hold more.
+type journalPrefix struct {
+	index  *JournalIndex
+	runs   []*journalRun
+	length uint32
+	read   ReadFunc
+	yield  func()
+}
+
+// runReader reads one run, for one goroutine.
+type runReader struct {
+	loader *journalLoader
+	run    *journalRun
+	order  *runOrder
+}
+
+func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
+	loader, readers := &journalLoader{journalPrefix: p, pacer: &s.pacer}, make([]runReader, len(p.runs))
+	for index, run := range p.runs {
+		readers[index] = runReader{loader: loader, run: run}
+		s.addCursor(cursor{sourceIndex: sourceIndex, journal: &readers[index]}, run.minTime, run.maxTime)
+	}
+}
+
+// open makes the run the current block of reader.
+func (r *runReader) open(reader *partReader) (err error) {
+	if r.order, err = r.loader.loadOrder(r.run); err == nil {
+		*reader = partReader{pacer: r.loader.pacer, block: &r.order.block, dictionary: &r.order.dictionary, journal: r}
+	}
+	return err
+}
+
+// loadValues returns the values of the own record of a row.
+func (r *runReader) loadValues(reference rowReference) (values []byte, err error) {
+	slice := r.run.slices[reference.sliceIndex:][:1]
+	rows := slice[0].rows.Load()
+	if rows == nil {
+		if rows, err = r.loader.loadRows(slice); err != nil {
+			return nil, err
+		}
+	}
+	return rows.getValues(slice[0].startRow + uint32(reference.rowIndex)), nil
+}
+
+// findZones returns the zones of the run in which expression may be true. It builds missing filters if canBuild is set.
+func (r *runReader) findZones(expression *filter.Expression, canBuild bool) (zones zoneMask, err error) {
+	switch expression.Operator {
+	case filter.OperatorAnd:
+		zones = allZones
+		for index := 0; index < len(expression.Operands) && zones != 0 && err == nil; index++ {
+			var operandZones zoneMask
+			operandZones, err = r.findZones(expression.Operands[index], canBuild)
+			zones &= operandZones
+		}
+		return zones, err
+	case filter.OperatorOr:
+		for index := 0; index < len(expression.Operands) && zones != allZones && err == nil; index++ {
+			var operandZones zoneMask
+			operandZones, err = r.findZones(expression.Operands[index], canBuild)
+			zones |= operandZones
+		}
+		return zones, err
+	case filter.OperatorPredicate:
+		if predicate := expression.Predicate; hasRequiredTokens(predicate) {
+			f := r.run.getFilter(filter.Field{Scope: predicate.Scope, Name: predicate.Name})
+			if f == nil && canBuild {
+				f, err = r.loader.loadFilter(r.run, filter.Field{Scope: predicate.Scope, Name: predicate.Name})
+			}
+			if f != nil {
+				return f.findZones(predicate), nil
+			}
+		}
+	}
+	return allZones, err
+}
+
+func hasRequiredTokens(predicate *filter.Predicate) bool {
+	tokens, _ := predicate.GetRequiredTokens(row.KindString)
+	return len(tokens) > 0 && predicate.Scope != filter.ScopeNode
+}
+
+// AppendFilterFields appends the fields whose token filters a scan of a journal uses for expression.
+func AppendFilterFields(dst []filter.Field, expression *filter.Expression) []filter.Field {
+	if p := expression.Predicate; p != nil && hasRequiredTokens(p) {
+		return append(dst, filter.Field{Scope: p.Scope, Name: p.Name})
+	}
+	if expression.Operator != filter.OperatorNot {
+		for _, operand := range expression.Operands {
+			dst = AppendFilterFields(dst, operand)
+		}
+	}
+	return dst
+}
+
+func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
+	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, make([]*partReader, len(p.runs))
+	// findRow returns -1 if the run does not have the key inside the prefix.
+	findRow := func(runIndex int, key row.Key) (int, error) {
+		run := p.runs[runIndex]
+		if key.Time < run.minTime || key.Time > run.maxTime {
+			return -1, nil
+		}
+		if readers[runIndex] == nil {
+			readers[runIndex] = new(partReader)
+			if err := (&runReader{loader: loader, run: run}).open(readers[runIndex]); err != nil {
+				return -1, err
+			}
+		}
+		if rowIndex := readers[runIndex].findKey(key); rowIndex >= 0 && readers[runIndex].getOrigin(rowIndex).position.Offset < p.length {
+			return rowIndex, nil
+		}
+		return -1, nil
+	}
+	runIndex := len(p.runs)
+	return visitRows(keys, visit, func(key row.Key) (reader *partReader, rowIndex int, err error) {
+		// The run of the previous key usually has this one too.
+		if runIndex < len(p.runs) {
+			if rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
+				return readers[runIndex], rowIndex, err
+			}
+		}
+		// A batch can span runs, and a repeated request can have rows that its first copy rejected.
+		for runIndex = p.findFirstRun(key); runIndex < len(p.runs); runIndex++ {
+			if rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
+				return readers[runIndex], rowIndex, err
+			}
+		}
+		return nil, -1, nil
+	})
+}
+
+// findFirstRun returns the index of the first run that can hold key, or the run count.
+func (p *journalPrefix) findFirstRun(key row.Key) int {
+	p.index.mutex.Lock()
+	offset, ok := p.index.firstOffsets[hashRequest(key.Node, key.Sequence)]
+	p.index.mutex.Unlock()
+	return sort.Search(len(p.runs), func(index int) bool { return ok && p.runs[index].end > offset })
+}
