@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -13,8 +14,11 @@ import (
 	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
 
-// tokenBatchSize is the number of tokens that are inserted together, so that their cache misses overlap.
-const tokenBatchSize = 512
+// tokenBatchSize and textChunkSize set how many tokens are inserted together, so that their cache misses overlap.
+const (
+	tokenBatchSize = 512
+	textChunkSize  = 4096
+)
 
 // metadataBuilder computes the bounds and filters of a part. The writer feeds it the columns that it encodes, and
 // Verify those that it decodes. Values belong to the frame that is added next.
@@ -54,6 +58,15 @@ func (b *metadataBuilder) addColumn(f field, values *column.Column) {
 		b.widenBounds(summary, low, high)
 	}
 	if !hasTokens(f.kind) {
+		return
+	}
+	if text, ok := values.GetWords(); ok {
+		for len(text) > 0 {
+			end := min(len(text), textChunkSize) - 1
+			end += bytes.IndexByte(text[end:], 0) + 1
+			b.tokens, text = filter.AppendTokens(b.tokens, row.Value{Kind: row.KindString, Data: text[:end]}), text[end:]
+			b.flushTokens(hash)
+		}
 		return
 	}
 	var buffer [binary.MaxVarintLen64]byte

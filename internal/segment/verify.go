@@ -19,6 +19,7 @@ type verifier struct {
 	lastKey      row.Key
 	lastPosition row.Position
 	buffer       []byte
+	columns      []*column.Column
 }
 
 var verifierPool = sync.Pool{New: func() any { return new(verifier) }}
@@ -67,11 +68,9 @@ func (v *verifier) verifyBlock(blockIndex int) error {
 		v.summarizer.setDefinitions(&reader.dictionary.definitions, reader.pacer)
 	}
 	for columnIndex := range reader.block.columns {
-		values, err := reader.loadColumn(columnIndex)
-		if err != nil {
+		if err := v.decodeColumn(columnIndex); err != nil {
 			return err
 		}
-		v.metadata.addColumn(reader.getField(columnIndex), values)
 	}
 	for rowIndex := range reader.block.times {
 		if err := v.verifyRow(rowIndex); err != nil {
@@ -84,6 +83,22 @@ func (v *verifier) verifyBlock(blockIndex int) error {
 		v.metadata.addSharedRecords(&reader.dictionary.definitions, &reader.dictionary.fieldTable)
 		v.metadata.frames = append(v.metadata.frames, frame{header: reader.part.frames[f.dictionaryIndex].header})
 	}
+	return nil
+}
+
+// decodeColumn decodes a column of the current block into reused memory, and adds it to the metadata.
+func (v *verifier) decodeColumn(columnIndex int) error {
+	if columnIndex == len(v.columns) {
+		v.columns = append(v.columns, &column.Column{KeepsWords: true})
+	}
+	b, f, values := v.reader.block, v.reader.getField(columnIndex), v.columns[columnIndex]
+	if err := v.reader.decodeExtent(b.extents[columnIndex], func(encoded []byte) bool {
+		return values.Decode(encoded, f.kind, int(b.columns[columnIndex].valueCount))
+	}); err != nil {
+		return err
+	}
+	b.decoded[columnIndex].Store(values)
+	v.metadata.addColumn(f, values)
 	return nil
 }
 

@@ -74,13 +74,17 @@ func (e *Encoder) compressZstd(data []byte) (err error) {
 }
 
 // ReadByteStream reads a stream that AppendBytes wrote into a new slice.
-func (d *Decoder) ReadByteStream() []byte {
+func (d *Decoder) ReadByteStream() []byte { return d.readByteStreamInto(nil) }
+
+// readByteStreamInto is ReadByteStream that reuses buffer if it is large enough.
+func (d *Decoder) readByteStreamInto(buffer []byte) []byte {
 	codec := d.ReadCount(codecZstd)
 	if codec == codecRaw {
-		return slices.Clone(d.ReadBytes())
+		return append(buffer[:0], d.ReadBytes()...)
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
-	data := make([]byte, 0, size+decodeMargin)
+	buffer = resize(buffer, size+decodeMargin)
+	data := buffer[: 0 : size+decodeMargin]
 	var err error
 	if codec == codecZstd {
 		data, err = zstdDecoder.DecodeAll(compressed, data)
@@ -91,5 +95,5 @@ func (d *Decoder) ReadByteStream() []byte {
 		d.fail()
 		return nil
 	}
-	return data
+	return buffer[:size]
 }

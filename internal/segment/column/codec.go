@@ -29,7 +29,8 @@ type Encoder struct {
 	integers   []uint64
 	table      []uint16
 	entries    []Span
-	codes      []uint16
+	keys       []uint64
+	splitter   templateEncoder
 	column     Column
 }
 
@@ -39,6 +40,7 @@ type Decoder struct {
 	huffman  huff0.Scratch
 	plane    []byte
 	integers []uint64
+	expander templateDecoder
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}

@@ -12,6 +12,7 @@ import (
 const (
 	entriesSized      = iota // lengths, then the concatenated bytes
 	entriesTerminated        // the bytes of each entry, followed by a zero
+	entriesTemplated         // entriesTerminated, stored as templates and variables
 	entriesNumbers           // the number that each entry encodes
 	entriesRelative          // KindTime values less the time of their row; never with a dictionary
 )
@@ -38,6 +39,23 @@ type Column struct {
 	offsets []uint32
 	// terminatorSize is the number of bytes between entries in data.
 	terminatorSize uint32
+
+	// KeepsWords makes Decode set words, which has the templates and the variables of entriesTemplated.
+	KeepsWords bool
+	words      []byte
+}
+
+// GetWords returns zero-terminated strings with the same set of words as the entries, if it has them at hand.
+func (c *Column) GetWords() (text []byte, ok bool) {
+	if c.representation == entriesTemplated && c.KeepsWords {
+		return c.words, true
+	}
+	return c.data, c.terminatorSize > 0 && c.Kind == row.KindString
+}
+
+// reset empties the column and keeps its buffers.
+func (c *Column) reset(kind row.Kind) {
+	c.Kind, c.codes, c.terminatorSize = kind, c.codes[:0], 0
 }
 
 // GetEntryIndex returns the entry of the value at valueIndex.
@@ -150,24 +168,37 @@ func isNumberKind(kind row.Kind) bool {
 
 // Decode decodes a column of valueCount values. It returns nil if encoded is malformed.
 func Decode(encoded []byte, kind row.Kind, valueCount int) *Column {
+	if c := new(Column); c.Decode(encoded, kind, valueCount) {
+		return c
+	}
+	return nil
+}
+
+// Decode replaces the content of c, reusing its memory. It reports whether encoded is well formed.
+func (c *Column) Decode(encoded []byte, kind row.Kind, valueCount int) bool {
 	d := NewDecoder(encoded)
 	defer d.Release()
-	c := &Column{Kind: kind, representation: d.ReadCount(entriesRelative), EntryCount: d.ReadCount(valueCount)}
+	return c.read(d, kind, valueCount) && d.IsComplete()
+}
+
+func (c *Column) read(d *Decoder, kind row.Kind, valueCount int) bool {
+	c.reset(kind)
+	c.representation, c.EntryCount = d.ReadCount(entriesRelative), d.ReadCount(valueCount)
 	if c.representation >= entriesNumbers && !isNumberKind(kind) ||
 		c.representation == entriesRelative && (kind != row.KindTime || c.EntryCount < valueCount) ||
 		c.EntryCount < valueCount && !c.readCodes(d, valueCount) {
-		return nil
+		return false
 	}
-	if c.representation >= entriesNumbers {
-		c.numbers = make([]uint64, c.EntryCount)
+	switch c.representation {
+	case entriesSized, entriesTerminated:
+		return c.readBytes(d)
+	case entriesTemplated:
+		return c.readTemplated(d)
+	default:
+		c.numbers = resize(c.numbers, c.EntryCount)
 		d.readIntegersInto(c.numbers)
-	} else if !c.readBytes(d) {
-		return nil
+		return true
 	}
-	if !d.IsComplete() {
-		return nil
-	}
-	return c
 }
 
 // readCodes reads the dictionary codes: 0 for the first use of the next entry, and otherwise the entry index plus 1.
@@ -175,8 +206,9 @@ func (c *Column) readCodes(d *Decoder, valueCount int) bool {
 	if valueCount > maxDictionaryValues {
 		return false
 	}
-	c.codes = make([]uint16, valueCount)
+	c.codes = resize(c.codes, valueCount)
 	if c.EntryCount == 1 {
+		clear(c.codes)
 		return true
 	}
 	var usedCount uint64
@@ -194,8 +226,8 @@ func (c *Column) readCodes(d *Decoder, valueCount int) bool {
 }
 
 func (c *Column) readBytes(d *Decoder) bool {
-	c.offsets = make([]uint32, c.EntryCount+1)
-	c.data = d.ReadByteStream()
+	c.offsets = resize(c.offsets, c.EntryCount+1)
+	c.data = d.readByteStreamInto(c.data)
 	end := 0
 	if c.representation == entriesSized {
 		for index, length := range d.ReadIntegers(c.EntryCount) {

@@ -16,76 +16,117 @@ type Span struct {
 	RowIndex   uint32
 }
 
+const (
+	hashMultiplier = 0x9e3779b97f4a7c15
+	// A dictionary of strings is abandoned if the first dictionaryTrialCount values have under minTrialRepeats repeats.
+	dictionaryTrialCount = 512
+	minTrialRepeats      = 8
+)
+
 // AppendColumn appends the column of the values, of which there is at least one. rowTimes is indexed by
 // Span.RowIndex. It also returns the decoded form, which is valid until the next call.
 func (e *Encoder) AppendColumn(dst []byte, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) ([]byte, *Column) {
 	c := &e.column
-	*c = Column{Kind: kind, numbers: c.numbers[:0], data: c.data[:0], offsets: c.offsets[:0]}
-	entries := values
-	if e.buildDictionary(kind, buffer, values) {
-		entries, c.codes = e.entries, e.codes
+	e.prepareColumn(c, kind, buffer, values, rowTimes)
+	if c.representation == entriesTerminated && e.splitEntries(c) {
+		c.representation, c.KeepsWords = entriesTemplated, true
 	}
-	c.EntryCount = len(entries)
-	if !c.setNumbers(buffer, entries, rowTimes) {
+	return e.appendPrepared(dst, c), c
+}
+
+// prepareColumn sets c to the decoded form of the values, and e.integers to their stored codes.
+func (e *Encoder) prepareColumn(c *Column, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) {
+	c.reset(kind)
+	entries := values
+	if e.buildDictionary(c, buffer, values) {
+		entries = e.entries
+	}
+	e.Pacer.AddWork(100 + 10*len(values))
+	if c.EntryCount = len(entries); !c.setNumbers(buffer, entries, rowTimes) {
 		c.setBytes(buffer, entries)
 	}
-	e.Pacer.AddWork(100 + 20*len(values) + len(c.data)/8)
+	e.Pacer.AddWork(10 * len(entries))
+}
 
+func (e *Encoder) appendPrepared(dst []byte, c *Column) []byte {
 	dst = binary.AppendUvarint(append(dst, byte(c.representation)), uint64(c.EntryCount))
 	if c.IsDictionary() && c.EntryCount > 1 {
 		dst = e.AppendIntegers(dst, e.integers)
 	}
 	switch {
 	case c.representation >= entriesNumbers:
-		return e.AppendIntegers(dst, c.numbers), c
-	case kind == row.KindID:
+		return e.AppendIntegers(dst, c.numbers)
+	case c.representation == entriesTemplated:
+		return e.appendTemplated(dst, c)
+	case c.Kind == row.KindID:
 		dst = appendRawBytes(dst, c.data)
 	default:
 		dst = e.AppendBytes(dst, c.data)
 	}
 	if c.representation == entriesSized {
-		e.integers = resize(e.integers, len(entries))
-		for index, entry := range entries {
-			e.integers[index] = uint64(entry.End - entry.Start)
+		e.integers = resize(e.integers, c.EntryCount)
+		for index := range e.integers {
+			e.integers[index] = uint64(c.offsets[index+1] - c.offsets[index])
 		}
 		dst = e.AppendIntegers(dst, e.integers)
 	}
-	return dst, c
+	return dst
 }
 
-// buildDictionary sets e.entries, e.codes and the stored codes in e.integers. It reports whether they are worth using.
-func (e *Encoder) buildDictionary(kind row.Kind, buffer []byte, values []Span) bool {
+// getKey returns a value of under 8 bytes above twice its length, or an odd hash of a longer value.
+func getKey(data []byte) uint64 {
+	if len(data) >= 8 {
+		return xxh3.Hash(data) | 1
+	}
+	key := [8]byte{byte(2 * len(data))}
+	copy(key[1:], data)
+	return binary.LittleEndian.Uint64(key[:])
+}
+
+// buildDictionary sets e.entries, c.codes and the stored codes in e.integers, if it reports that they are worth using.
+func (e *Encoder) buildDictionary(c *Column, buffer []byte, values []Span) bool {
 	if len(values) < 2 || len(values) > maxDictionaryValues {
 		return false
 	}
 	maxEntryCount := len(values) - len(values)/16 - 1
-	if isNumberKind(kind) {
+	if isNumberKind(c.Kind) {
 		maxEntryCount = len(values) / 8
 	}
-	e.table = resize(e.table, 2<<bits.Len(uint(maxEntryCount)))
-	e.codes, e.integers = resize(e.codes, len(values)), resize(e.integers, len(values))
+	tableBits := bits.Len(uint(maxEntryCount)) + 2
+	e.table, e.integers = resize(e.table, 1<<tableBits), resize(e.integers, len(values))
+	e.entries, e.keys = resize(e.entries, maxEntryCount), resize(e.keys, maxEntryCount)
 	clear(e.table)
-	table, entries, mask := e.table, resize(e.entries, maxEntryCount)[:0], uint64(len(e.table)-1)
-	e.entries = entries
+	c.codes = resize(c.codes, len(values))[:0]
+	table, entries, keys, codes, storedCodes := e.table, e.entries[:0], e.keys, c.codes[:len(values)], e.integers[:len(values)]
 	for index, value := range values {
-		data := buffer[value.Start:value.End]
-		slot := xxh3.Hash(data) & mask
-		for table[slot] != 0 {
-			if entry := entries[table[slot]-1]; string(buffer[entry.Start:entry.End]) == string(data) {
-				break
-			}
-			slot = (slot + 1) & mask
+		var key uint64
+		if length := value.End - value.Start; length < 8 && int(value.Start)+8 <= len(buffer) { // getKey, inlined
+			key = binary.LittleEndian.Uint64(buffer[value.Start:value.Start+8])&(1<<(8*length&63)-1)<<8 | uint64(2*length)
+		} else {
+			key = getKey(buffer[value.Start:value.End])
 		}
-		if e.integers[index] = uint64(table[slot]); table[slot] == 0 {
-			if len(entries) == maxEntryCount {
+		slot := key * hashMultiplier >> (uint(64-tableBits) & 63)
+		code := table[slot]
+		for ; code != 0; code = table[slot] {
+			if keys[code-1] == key {
+				if entry := &entries[code-1]; key&1 == 0 || string(buffer[entry.Start:entry.End]) == string(buffer[value.Start:value.End]) {
+					break
+				}
+			}
+			slot = (slot + 1) & uint64(len(table)-1)
+		}
+		if storedCodes[index] = uint64(code); code == 0 {
+			if len(entries) == maxEntryCount || len(entries) == dictionaryTrialCount && index < dictionaryTrialCount+minTrialRepeats && c.Kind == row.KindString {
 				return false
 			}
+			keys[len(entries)] = key
 			entries = append(entries, value)
-			table[slot] = uint16(len(entries))
+			code = uint16(len(entries))
+			table[slot] = code
 		}
-		e.codes[index] = table[slot] - 1
+		codes[index] = code - 1
 	}
-	e.entries = entries
+	e.entries, c.codes = entries, codes
 	return true
 }
 
@@ -135,12 +176,15 @@ func (c *Column) setBytes(buffer []byte, entries []Span) {
 }
 
 func (c *Column) concatenateEntries(buffer []byte, entries []Span, terminatorSize uint32) {
-	data, offsets := c.data[:0], resize(c.offsets, len(entries)+1)
+	offsets, size := resize(c.offsets, len(entries)+1), uint32(0)
 	for index, entry := range entries {
-		if data = append(data, buffer[entry.Start:entry.End]...); terminatorSize > 0 {
-			data = append(data, 0)
-		}
-		offsets[index+1] = uint32(len(data))
+		size += entry.End - entry.Start + terminatorSize
+		offsets[index+1] = size
 	}
-	c.data, c.offsets, c.terminatorSize = data, offsets, terminatorSize
+	data := resize(c.data, int(size)+chunkMargin)
+	for index, entry := range entries {
+		target := data[offsets[index]:]
+		target[copy(target, buffer[entry.Start:entry.End])] = 0
+	}
+	c.data, c.offsets, c.terminatorSize = data[:size], offsets, terminatorSize
 }

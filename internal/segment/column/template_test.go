@@ -1,0 +1,111 @@
+package column
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+func encodeStrings(encoder *Encoder, values []string) ([]byte, *Column) {
+	var buffer []byte
+	var spans []Span
+	for _, value := range values {
+		spans = append(spans, Span{Start: uint32(len(buffer)), End: uint32(len(buffer) + len(value))})
+		buffer = append(buffer, value...)
+	}
+	return encoder.AppendColumn(nil, row.KindString, buffer, spans, nil)
+}
+
+func getTokenSet(text []byte) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(filter.AppendTokens(nil, row.Value{Kind: row.KindString, Data: text}))))
+}
+
+// checkStrings checks that the values round-trip, and that the encoded and the decoded column both have their words.
+func checkStrings(t *testing.T, encoder *Encoder, decoded *Column, values []string) (encoded []byte) {
+	t.Helper()
+	encoded, prepared := encodeStrings(encoder, values)
+	if !decoded.Decode(encoded, row.KindString, len(values)) {
+		t.Fatalf("column of %q is malformed", values)
+	}
+	for index, expected := range values {
+		if actual := decoded.getBytes(decoded.GetEntryIndex(uint32(index))); string(actual) != expected {
+			t.Fatalf("value %d is %q, expected %q", index, actual, expected)
+		}
+	}
+	expectedTokens := getTokenSet([]byte(strings.Join(values, " ")))
+	for _, c := range []*Column{prepared, decoded} {
+		if words, ok := c.GetWords(); ok && !slices.Equal(getTokenSet(words), expectedTokens) {
+			t.Fatalf("words %q are not those of %q", words, values)
+		}
+	}
+	return encoded
+}
+
+func TestTemplatesRoundTrip(t *testing.T) {
+	random, encoder, decoded := rand.New(rand.NewPCG(1, 1)), &Encoder{Pacer: new(pacing.Pacer)}, &Column{KeepsWords: true}
+	fragments := []string{
+		" ", " ", " ", ".", "-", "_", "/", ":", "\x02", "\x03", "\x1b", "\xff", "é", "東", "…", "0", "00", "7", "v2", "e2e", "A", "f", "g", "the quick brown fox jumps over the lazy dog",
+		"99999999", "100000000", "9999999999999999", "18446744073709551615", "ffffffffffffff0f", "0000000000000000", "65535", "65536",
+	}
+	for range 300 {
+		values := make([]string, minTemplatedEntries*2+random.IntN(300))
+		for index := range values {
+			for range random.IntN(12) {
+				switch number := random.Uint64() >> random.IntN(64); random.IntN(8) {
+				case 0:
+					values[index] += fmt.Sprintf("%d ", number)
+				case 1:
+					values[index] += fmt.Sprintf(" %0*x", random.IntN(18), number)
+				default:
+					values[index] += fragments[random.IntN(len(fragments))]
+				}
+			}
+			values[index] += fmt.Sprint(" ", index)[:random.IntN(2)*2]
+		}
+		if checkStrings(t, encoder, decoded, values); decoded.representation != entriesTemplated {
+			t.Fatalf("representation is %d, expected %d", decoded.representation, entriesTemplated)
+		}
+	}
+}
+
+func TestTemplatesStoreRepeatedNumbersOnce(t *testing.T) {
+	values := make([]string, 4000)
+	for index := range values {
+		values[index] = fmt.Sprintf("2027-01-08 request %016x step %d", uint64(index%100)*hashMultiplier, index/100)
+	}
+	if size := len(checkStrings(t, &Encoder{Pacer: new(pacing.Pacer)}, new(Column), values)); size > 4*len(values) {
+		t.Errorf("%d values take %d bytes, expected at most 4 each", len(values), size)
+	}
+}
+
+// FuzzTemplates treats text as comma-separated values to round-trip, and encoded as a column that may be malformed.
+func FuzzTemplates(f *testing.F) {
+	encoder, decoded := &Encoder{Pacer: new(pacing.Pacer)}, &Column{KeepsWords: true}
+	expandValues := func(text string) []string {
+		fields, values := strings.Split(text, ","), make([]string, minTemplatedEntries)
+		for index := range values {
+			values[index] = fmt.Sprint(fields[index%len(fields)], " ", index, " ", fields[0])
+		}
+		return values
+	}
+	for _, text := range []string{"", "a 007 eth12,3f9a1c2b 123456789012,é1", "\x01\x02,5", "\x00,1"} {
+		encoded, _ := encodeStrings(encoder, expandValues(text))
+		f.Add(text, encoded)
+	}
+	f.Fuzz(func(t *testing.T, text string, encoded []byte) {
+		checkStrings(t, encoder, decoded, expandValues(text[:min(len(text), 1000)]))
+		if !decoded.Decode(encoded, row.KindString, minTemplatedEntries) {
+			return
+		}
+		if words, ok := decoded.GetWords(); ok && (!slices.Equal(getTokenSet(words), getTokenSet(decoded.data)) || bytes.Count(decoded.data, []byte{0}) != decoded.EntryCount) {
+			t.Fatalf("words %q are not those of the %d entries %q", words, decoded.EntryCount, decoded.data)
+		}
+	})
+}
