@@ -23,6 +23,15 @@ func (g *Generation) GetNode(id row.NodeID) *Node {
 	return nil
 }
 
+// GetNodeIDs returns the ID of every node.
+func (g *Generation) GetNodeIDs() []row.NodeID {
+	ids := make([]row.NodeID, len(g.Nodes))
+	for index, node := range g.Nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}
+
 // IsUp reports whether the node is known and in the state NodeUp.
 func (g *Generation) IsUp(id row.NodeID) bool {
 	node := g.GetNode(id)
@@ -125,6 +134,9 @@ func (s *Shard) GetReplica(node row.NodeID) (Replica, bool) {
 	}
 	return Replica{}, false
 }
+
+// GetActiveJournal returns the journal that writers append to. The group must have one.
+func (g *Group) GetActiveJournal() *Journal { return g.Journals[len(g.Journals)-1] }
 
 // GetJournal returns the journal that serves the window, or nil.
 func (g *Group) GetJournal(window WindowNumber) *Journal {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
-	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
@@ -16,6 +15,8 @@ import (
 const (
 	// shardRowRate is the rows per second for which a group gets one more primary shard.
 	shardRowRate = 60_000
+	// burstFactor is the multiple of shardRowRate at which a group gets more shards before its window ends.
+	burstFactor = 2
 	// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
 	idleShardLoad = 20
 	// keptPlacementDiscount makes a shard stay on its nodes unless others have clearly less load.
@@ -36,29 +37,31 @@ type (
 )
 
 // planRotations opens a group's next window when its interval ends, or early if a healthier placement exists.
-func (s *scheduler) planRotations(ctx context.Context) (edits []catalog.Edit) {
+func (s *scheduler) planRotations() (edits []catalog.Edit) {
 	generation, now := s.generation, s.member.config.Now().UnixNano()
 	isForming := generation.LastShard == 0 && len(generation.Nodes) < len(s.member.config.Seeds) && time.Since(s.startedAt) < formationTimeout
 	if isForming || len(generation.Nodes) < generation.Settings.ReplicaCount {
 		return nil
 	}
-	loads := nodeLoads{}
+	loads, activities := nodeLoads{}, make([]activity, len(generation.Groups))
+	if sampled := s.activities.Load(); sampled != nil {
+		activities = *sampled
+	}
 	for index, group := range generation.Groups {
-		s.measureRowRate(row.GroupID(index), group)
-		loads.add(getPlacements(group), s.rowRates[row.GroupID(index)], 1)
+		loads.add(getPlacements(group), activities[index].rowRate, 1)
 	}
 	for index, group := range generation.Groups {
 		id, previous := row.GroupID(index), getPlacements(group)
 		isDue, currentPenalty := true, healthy
 		if previous != nil {
-			active := group.Journals[len(group.Journals)-1]
-			isDue, currentPenalty = s.isRotationDue(ctx, id, active, now), s.getJournalPenalty(active)
+			active := group.GetActiveJournal()
+			isDue, currentPenalty = s.isRotationDue(id, active, activities[index], now), s.getJournalPenalty(active)
 		}
 		if !isDue && currentPenalty == healthy {
 			continue
 		}
-		loads.add(previous, s.rowRates[id], -1)
-		placements, newPenalty := s.placeShards(s.rowRates[id], previous, loads)
+		loads.add(previous, activities[index].rowRate, -1)
+		placements, newPenalty := s.placeShards(activities[index].rowRate, previous, loads)
 		if (isDue || newPenalty < currentPenalty) && s.countUsable(placements[0]) >= generation.Settings.GetQuorum() {
 			edits = append(edits, catalog.Edit{OpenWindow: &catalog.OpenWindow{Group: id, Window: group.NextWindow, Time: now, Placements: placements}})
 		}
@@ -66,27 +69,28 @@ func (s *scheduler) planRotations(ctx context.Context) (edits []catalog.Edit) {
 	return edits
 }
 
-// isRotationDue reports whether the journal had rows at the end of a seal interval, so an idle group costs few edits
-// and files. Groups are staggered: each one's interval ends at its own phase of the clock.
-func (s *scheduler) isRotationDue(ctx context.Context, group row.GroupID, active *catalog.Journal, now int64) bool {
+// isRotationDue reports whether the journal had rows at the end of a seal interval, needs many more shards, or has
+// long been idle. Groups are staggered: each one's interval ends at its own phase of the clock.
+func (s *scheduler) isRotationDue(group row.GroupID, active *catalog.Journal, intake activity, now int64) bool {
 	settings := s.generation.Settings
 	getInterval := func(time int64) int64 {
 		return (time - int64(settings.SealInterval)/int64(settings.GroupCount)*int64(group)) / int64(settings.SealInterval)
 	}
-	if interval := getInterval(now); interval != s.intervals[group] && interval != getInterval(active.OpenTime) {
-		s.intervals[group] = interval
-		s.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, suspicionTimeout)
-			defer cancel()
-			frontiers := s.member.config.Journals.GetFrontiers(ctx, active.Shards)
-			if slices.ContainsFunc(frontiers, func(frontier journal.Frontier) bool { return frontier.Err != nil || frontier.Prefix.Length > 0 }) {
-				s.dueWindows.Store(group, active.Window)
-			}
-		})
-	}
-	dueWindow, _ := s.dueWindows.Load(group)
 	age := s.getAge(windowOpen{Group: group, FirstWindow: active.Window})
-	return dueWindow == active.Window || max(age, time.Duration(now-active.OpenTime)) >= idleIntervals*settings.SealInterval
+	if intake.window != active.Window || !intake.hasRows {
+		return max(age, time.Duration(now-active.OpenTime)) >= idleIntervals*settings.SealInterval
+	}
+	return getInterval(now) != getInterval(intake.firstRowTime) || s.getShardCount(intake.rowRate/burstFactor) > max(2, len(active.Shards))
+}
+
+// getShardCount returns the number of primary shards for the rate, plus the hedge shard. In a small cluster, more
+// shards would share the same nodes, and add syncs but no capacity.
+func (s *scheduler) getShardCount(rowRate float64) int {
+	primaryCount := int(math.Ceil(rowRate / shardRowRate))
+	if primaryCount > 1 {
+		primaryCount = min(primaryCount, s.countUsable(s.generation.GetNodeIDs())/2)
+	}
+	return max(primaryCount, 1) + 1
 }
 
 // getJournalPenalty returns the penalty of the journal's worst shard.
@@ -115,7 +119,7 @@ func sumPenalties[T any](replicas []T, getPenalty func(T) penalty) penalty {
 // placeShards chooses the nodes of a window's primary shards and of its hedge shard, each with its own sequencer,
 // adds them to loads, and returns the penalty of the worst.
 func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads nodeLoads) (placements [][]row.NodeID, worst penalty) {
-	shardCount := int(math.Ceil(max(rowRate, 1)/shardRowRate)) + 1
+	shardCount := s.getShardCount(rowRate)
 	var sequencers []row.NodeID
 	for index := range shardCount {
 		getCost := func(id row.NodeID) float64 {
@@ -157,19 +161,10 @@ func getPlacements(group *catalog.Group) (placements [][]row.NodeID) {
 	if len(group.Journals) == 0 {
 		return nil
 	}
-	for _, shard := range group.Journals[len(group.Journals)-1].Shards {
+	for _, shard := range group.GetActiveJournal().Shards {
 		placements = append(placements, shard.GetNodes())
 	}
 	return placements
-}
-
-func (s *scheduler) measureRowRate(id row.GroupID, group *catalog.Group) {
-	for _, journal := range group.Journals {
-		if journal.IsSealed() {
-			duration := max(min(time.Duration(journal.CloseTime-journal.OpenTime), s.generation.Settings.SealInterval), time.Second)
-			s.rowRates[id] = float64(journal.SumSeals().Summary.RowCount) / duration.Seconds()
-		}
-	}
 }
 
 // startSeals seals the shards of every window that writers have left.

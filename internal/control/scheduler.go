@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
-	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
 
@@ -23,15 +23,10 @@ type scheduler struct {
 	startedAt time.Time
 	// observed holds when each condition that planning asked about was first observed to hold.
 	observed, previouslyObserved map[any]time.Time
-	// rowRates holds each group's rows per second in its latest sealed window.
-	rowRates      map[row.GroupID]float64
-	floorRaisedAt time.Time
+	activities                   atomic.Pointer[[]activity]
+	floorRaisedAt                time.Time
 	// sealing holds the IDs of the shards with a running seal.
-	sealing sync.Map
-	// intervals holds the number of the seal interval in which each group was last checked for rows, and dueWindows
-	// the catalog.WindowNumber in which that check found some.
-	intervals  map[row.GroupID]int64
-	dueWindows sync.Map
+	sealing    sync.Map
 	goroutines sync.WaitGroup
 
 	// The inputs of the current round.
@@ -44,10 +39,7 @@ func (m *Member) scheduleWhileLeader(ctx context.Context) {
 		status, interval := m.voter.GetStatus(), schedulerInterval
 		if status.IsLeader {
 			m.config.Logger.Info("leading the catalog", "term", status.Term)
-			leader := &scheduler{
-				member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), rowRates: map[row.GroupID]float64{}, intervals: map[row.GroupID]int64{},
-			}
-			leader.run(ctx, status.Term)
+			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now()}).run(ctx, status.Term)
 		} else if !status.IsVoter && !slices.Contains(m.config.Seeds, m.config.Endpoint.Address()) {
 			interval = time.Second
 		}
@@ -61,6 +53,7 @@ func (s *scheduler) run(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.goroutines.Wait()
 	defer cancel()
+	s.goroutines.Go(func() { s.sampleActivity(ctx) })
 	for {
 		if status := s.member.voter.GetStatus(); !status.IsLeader || status.Term != term {
 			return
@@ -86,7 +79,7 @@ func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
 		return s.planInitialization()
 	}
 	s.startSeals(ctx)
-	return slices.Concat(s.planNodeStates(), s.planRotations(ctx), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
+	return slices.Concat(s.planNodeStates(), s.planRotations(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
 }
 
 func (s *scheduler) commit(ctx context.Context, edits ...catalog.Edit) {

@@ -98,6 +98,11 @@ func (x *execution) newGoneError() error {
 // scanRound appends the round's distinct keys to hits until it has limit, and returns the stretch that it covered.
 func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, limit int, stats *segment.Stats) ([]hit, row.Range, error) {
 	descending, missingCount := x.cursor.Query.Descending, limit-len(hits)
+	if stats.RowsScanned == 0 {
+		// A group's shards get equal shares of its rows, so each needs to find only twice its share of the keys. If
+		// that is too few, the next round asks for all.
+		missingCount = min(missingCount, 2*missingCount/countParallelShards(planned.sources)+1)
+	}
 	replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
 		return scanMethod.Call(ctx, x.Endpoint, address, &scanRequest{
 			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget),
@@ -120,6 +125,18 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 	}
 	hits, err = mergeMatches(replies, scanned, descending, hits, limit)
 	return hits, scanned, err
+}
+
+// countParallelShards returns the greatest number of unsealed shards that one group has in sources, and at least 1.
+func countParallelShards(sources []*source) int {
+	counts, greatest := map[row.GroupID]int{}, 1
+	for _, candidate := range sources {
+		if candidate.shard != nil && candidate.shard.Seal == nil {
+			counts[candidate.Group]++
+			greatest = max(greatest, counts[candidate.Group])
+		}
+	}
+	return greatest
 }
 
 func (x *execution) newSelection(sources []*source, keys row.Range) selection {
