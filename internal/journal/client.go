@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
@@ -54,6 +55,7 @@ func (c *Client) ReadShard(ctx context.Context, shard *catalog.Shard, from, to u
 			from++
 			return visit(next.position.Offset, next.getBatch())
 		})
+		bufferpool.Put(records)
 		if err != nil {
 			return err
 		}
@@ -124,12 +126,12 @@ func (c *Client) newFetcher(method fetchMethod, shard *catalog.Shard, excluded r
 	return &fetcher{c, method, shard.ID, nodes}
 }
 
-// fetchRecords returns a nonempty prefix of the records [from, to), which the caller verifies. It fails with Missing
+// fetchRecords returns a nonempty prefix of the records [from, to), which the caller verifies and owns. It fails with Missing
 // only if every node has answered that it cannot read the first one.
 func (f *fetcher) fetchRecords(ctx context.Context, from, to uint32) ([]byte, error) {
 	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies := make(chan reply[recordsMessage], len(f.nodes))
+	replies := make(chan reply[rpc.Bytes], len(f.nodes))
 	code, errs := failure.Missing, []error(nil)
 	for startedCount := 0; len(errs) < len(f.nodes); {
 		var hedge <-chan time.Time
@@ -142,10 +144,10 @@ func (f *fetcher) fetchRecords(ctx context.Context, from, to uint32) ([]byte, er
 		case <-ctx.Done():
 			return nil, failure.Errorf(failure.Unavailable, "fetch offset %d of shard %d: %w", from, f.shard, ctx.Err())
 		case answer := <-replies:
-			if answer.err == nil && len(answer.response.Records) > 0 {
+			if answer.err == nil && len(answer.response.Data) > 0 {
 				index := slices.Index(f.nodes, answer.node)
 				f.nodes[0], f.nodes[index] = f.nodes[index], f.nodes[0]
-				return answer.response.Records, nil
+				return answer.response.Data, nil
 			}
 			if answerCode := failure.GetCode(answer.err); answerCode != failure.Missing && answerCode != failure.Corrupt {
 				code = failure.Unavailable

@@ -26,7 +26,8 @@ var (
 	bulkFetchMethod  = fetchMethod{Name: "journal.fetch", Class: rpc.ClassBulk}
 )
 
-type fetchMethod = rpc.Method[fetchRequest, recordsMessage]
+// fetchMethod returns consecutive records.
+type fetchMethod = rpc.Method[fetchRequest, rpc.Bytes]
 
 type tailsRequest struct{ Shards []*catalog.Shard }
 
@@ -104,17 +105,5 @@ func (m *lengthMessage) UnmarshalBinary(data []byte) error {
 		return failure.Errorf(failure.Corrupt, "length message has %d bytes, expected 4", len(data))
 	}
 	m.Length = binary.LittleEndian.Uint32(data)
-	return nil
-}
-
-// recordsMessage holds consecutive records in their file format.
-type recordsMessage struct{ Records []byte }
-
-func (m *recordsMessage) AppendBinary(dst []byte) ([]byte, error) {
-	return append(dst, m.Records...), nil
-}
-
-func (m *recordsMessage) UnmarshalBinary(data []byte) error {
-	m.Records = data
 	return nil
 }

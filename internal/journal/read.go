@@ -2,11 +2,12 @@ package journal
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
 )
 
 // inFlightTimeout is how long a read waits for committed batches that this replica has not yet synced.
@@ -26,27 +27,20 @@ func (s *Store) ReadBatches(ctx context.Context, shard row.ShardID, from, to uin
 	if index.getLength() < to {
 		return s.newMissingError(shard, index.getLength())
 	}
-	buffer, ok := s.readBuffers.Get().(*[]byte)
-	if !ok {
-		buffer = new([]byte)
-	}
-	defer func() {
-		if cap(*buffer) <= 2*maxChunkSize {
-			s.readBuffers.Put(buffer)
-		}
-	}()
+	var buffer []byte
+	defer func() { bufferpool.Put(buffer) }()
 	for from < to {
 		if err := ctx.Err(); err != nil {
 			return failure.Errorf(failure.Unavailable, "read shard %d at offset %d: %w", shard, from, err)
 		}
 		end := index.getChunkEnd(from, to)
-		if *buffer, err = r.readChunk(*buffer, index, from, end); err != nil {
+		if buffer, err = r.readChunk(buffer, index, from, end); err != nil {
 			if s.findReplica(shard) == nil {
 				return s.newMissingError(shard, from)
 			}
 			return err
 		}
-		for records := *buffer; from < end; from++ {
+		for records := buffer; from < end; from++ {
 			size := index.getStartByte(from+1) - index.getStartByte(from)
 			if err := visit(from, records[recordHeaderSize:size:size]); err != nil {
 				return err
@@ -66,7 +60,7 @@ func (s *Store) GetLength(shard row.ShardID) uint32 {
 }
 
 // handleFetch returns at least one and at most a chunk of the requested records.
-func (s *Store) handleFetch(ctx context.Context, request *fetchRequest) (*recordsMessage, error) {
+func (s *Store) handleFetch(ctx context.Context, request *fetchRequest) (*rpc.Bytes, error) {
 	r, err := s.getReadableReplica(ctx, request.Shard)
 	if err != nil {
 		return nil, err
@@ -80,7 +74,7 @@ func (s *Store) handleFetch(ctx context.Context, request *fetchRequest) (*record
 	if len(records) == 0 {
 		return nil, err
 	}
-	return &recordsMessage{records}, nil
+	return &rpc.Bytes{Data: records}, nil
 }
 
 func (s *Store) getReadableReplica(ctx context.Context, shard row.ShardID) (*replica, error) {
@@ -116,7 +110,7 @@ func (r *replica) waitForSynced(ctx context.Context, length uint32) recordIndex 
 func (r *replica) readChunk(buffer []byte, index recordIndex, from, to uint32) ([]byte, error) {
 	startByte := index.getStartByte(from)
 	size := int(index.getStartByte(to) - startByte)
-	buffer = slices.Grow(buffer[:0], size)[:size]
+	buffer = bufferpool.Grow(buffer[:0], size)[:size]
 	readSize, err := r.file.readAt(buffer, startByte)
 	if err != nil {
 		return nil, err

@@ -59,10 +59,9 @@ type Usage struct {
 // Store holds the shard replicas of one node.
 type Store struct {
 	Config
-	client      *Client
-	manifest    manifestWriter
-	readBuffers sync.Pool
-	isFailing   atomic.Bool
+	client    *Client
+	manifest  manifestWriter
+	isFailing atomic.Bool
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tovana/tollway/internal/bufferpool"
 )
 
 const (
@@ -16,8 +18,9 @@ const (
 	writeBufferSize = 64 << 10
 	// maxQueuedBytes is the amount of unsent data at which senders block.
 	maxQueuedBytes = 4 << 20
-	// maxPooledSize keeps the buffers of rare, large messages out of the pool.
-	maxPooledSize = 8 << 20
+	// maxFrameBufferSize is the capacity above which a frame's buffer goes to bufferpool. Otherwise every pooled
+	// frame would grow to the size of the largest message.
+	maxFrameBufferSize = 1 << 20
 	// busyCallCount is the number of calls in flight above which frames wait for others to share a system call.
 	busyCallCount = 4
 	// A receiver reports progress, unasked, after progressBytes and progressInterval. Otherwise a slow upload would
@@ -189,7 +192,9 @@ func (s *classState) newFrame(kind frameKind, callID uint64, label string, messa
 }
 
 func (s *classState) releaseFrame(outgoing *outgoingFrame) {
-	if cap(outgoing.data) <= maxPooledSize {
-		s.frames.Put(outgoing)
+	if cap(outgoing.data) > maxFrameBufferSize {
+		bufferpool.Put(outgoing.data)
+		outgoing.data = nil
 	}
+	s.frames.Put(outgoing)
 }

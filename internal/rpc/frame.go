@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 )
 
@@ -91,7 +92,8 @@ func encodeFrame(buffer []byte, kind frameKind, callID uint64, label string, mes
 	return buffer, nil
 }
 
-// readFrame returns the next frame, in memory that the caller owns.
+// readFrame returns the next frame, in memory that the caller owns. The label, or else the payload, starts a
+// buffer from bufferpool.
 func readFrame(reader *bufio.Reader) (frame, error) {
 	header, err := reader.Peek(headerSize)
 	if err != nil {
@@ -125,8 +127,9 @@ func readBody(reader io.Reader, size int) ([]byte, error) {
 		if prefix, err = readBody(reader, size/payloadGrowthFactor); err != nil {
 			return nil, err
 		}
+		defer bufferpool.Put(prefix)
 	}
-	body := make([]byte, size)
+	body := bufferpool.Get(size)
 	_, err := io.ReadFull(reader, body[copy(body, prefix):])
 	return body, err
 }

@@ -4,6 +4,7 @@ package rpc
 import (
 	"context"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 )
 
@@ -19,7 +20,7 @@ const (
 	classCount
 )
 
-// Method is a remote procedure. Its messages are CBOR, unless their pointer type implements both
+// Method is a remote procedure. Its messages are CBOR, unless their pointer type implements PayloadMessage, or both
 // encoding.BinaryAppender and encoding.BinaryUnmarshaler. Name has at most 255 bytes.
 type Method[Request, Response any] struct {
 	Name  string
@@ -46,7 +47,7 @@ func (h handlerFunc[Request, Response]) handleRequest(ctx context.Context, reque
 
 func (h handlerFunc[Request, Response]) decodeAndHandle(ctx context.Context, payload []byte) (any, error) {
 	request := new(Request)
-	if err := decodeMessage(payload, request); err != nil {
+	if _, err := decodeMessage(payload, request); err != nil {
 		return nil, failure.Errorf(failure.Unavailable, "decode %T from %d bytes: %w", request, len(payload), err)
 	}
 	return h.handleRequest(ctx, request)
@@ -99,8 +100,12 @@ func (m Method[Request, Response]) call(ctx context.Context, e *Endpoint, addres
 		return nil, err
 	}
 	response := new(Response)
-	if err := decodeMessage(payload, response); err != nil {
+	isAliased, err := decodeMessage(payload, response)
+	if err != nil {
 		return nil, newTransportError(m.Name, address, err)
+	}
+	if !isAliased {
+		bufferpool.Put(payload)
 	}
 	return response, nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 )
 
@@ -159,6 +160,7 @@ func (s *classState) startWorker(next task) {
 }
 
 func (s *server) answerRequest(ctx context.Context, request frame) {
+	defer bufferpool.Put(request.label)
 	defer s.endCall(request.callID)
 	reply, err := s.runHandler(ctx, request)
 	if ctx.Err() != nil {
@@ -186,6 +188,9 @@ func (s *server) runHandler(ctx context.Context, request frame) (*outgoingFrame,
 	response, err := handle.decodeAndHandle(ctx, request.payload)
 	if err != nil {
 		return nil, err
+	}
+	if message, ok := response.(PayloadMessage); ok {
+		defer bufferpool.Put(*message.GetPayload())
 	}
 	return s.class.newFrame(kindResponse, request.callID, "", response)
 }

@@ -19,17 +19,20 @@ import (
 
 var (
 	putMethod = rpc.Method[PutRequest, struct{}]{Name: "store.put", Class: rpc.ClassBulk}
-	getMethod = rpc.Method[catalog.PartID, []byte]{Name: "store.get", Class: rpc.ClassBulk}
+	getMethod = rpc.Method[catalog.PartID, rpc.Bytes]{Name: "store.get", Class: rpc.ClassBulk}
 )
 
 // PutRequest asks a node to store a new part.
 type PutRequest struct {
 	ID      catalog.PartID
 	Info    catalog.PartInfo
-	Content []byte
+	Content []byte `cbor:"-"`
 	// IsVerifier makes the node decode every row and recompute Info, the bounds and the filters.
 	IsVerifier bool
 }
+
+// GetPayload implements rpc.PayloadMessage.
+func (r *PutRequest) GetPayload() *[]byte { return &r.Content }
 
 // PutPart returns once the node has checked the part and made it durable.
 func (s *Store) PutPart(ctx context.Context, node row.NodeID, request *PutRequest) error {
@@ -44,13 +47,13 @@ func (s *Store) registerHandlers() {
 		}
 		return &struct{}{}, s.writePart(request.ID, request.Content)
 	})
-	getMethod.Handle(s.Endpoint, func(_ context.Context, id *catalog.PartID) (*[]byte, error) {
+	getMethod.Handle(s.Endpoint, func(_ context.Context, id *catalog.PartID) (*rpc.Bytes, error) {
 		content, err := vfs.ReadFile(s.FS, getPartPath(*id))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
 			s.ReportError(*id, err)
 		}
-		return &content, err
+		return &rpc.Bytes{Data: content}, err
 	})
 	scrubMethod.Handle(s.Endpoint, func(ctx context.Context, _ *struct{}) (*ScrubResult, error) {
 		return s.scrub(ctx, verifyBytesPerSecond)
@@ -77,11 +80,11 @@ func (s *Store) ReadPart(ctx context.Context, generation *catalog.Generation, pa
 	for _, node := range generation.RankReplicas(generation.Copysets[part.Copyset].GetHolders(), s.Self.Node) {
 		received, err := getMethod.Call(ctx, s.Endpoint, getPeerAddress(generation, node), &part.ID)
 		if err == nil {
-			if err = segment.CheckHashes(bytes.NewReader(*received), part.Info); err == nil {
-				return *received, nil
+			if err = segment.CheckHashes(bytes.NewReader(received.Data), part.Info); err == nil {
+				return received.Data, nil
 			}
-			if content == nil && hasIntactRows(*received, part.Info) {
-				content = *received
+			if content == nil && hasIntactRows(received.Data, part.Info) {
+				content = received.Data
 			}
 		} else if failure.GetCode(err) != failure.Missing && generation.GetNode(node).State != catalog.NodeRemoved {
 			code = failure.Unavailable
