@@ -11,7 +11,6 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
-	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
 
 // tokenBatchSize and textChunkSize set how many tokens are inserted together, so that their cache misses overlap.
@@ -20,21 +19,23 @@ const (
 	textChunkSize  = 4096
 )
 
-// metadataBuilder computes the bounds and filters of a part. The writer feeds it the columns that it encodes, and
+// tokenSink is a tokenindex.Builder or a tokenindex.Checker.
+type tokenSink interface {
+	AddTokens(frameIndex int, salt uint64, tokens []uint64)
+}
+
+// metadataBuilder computes the bounds and tokens of a part. The writer feeds it the columns that it encodes, and
 // Verify those that it decodes. Values belong to the frame that is added next.
 type metadataBuilder struct {
 	metadata
 	pacer        *pacing.Pacer
 	fieldIndexes map[uint64]int
-	builders     [tableCount]tokenindex.Builder
+	sinks        [tableCount]tokenSink
 	tokens       []uint64
 }
 
-func (b *metadataBuilder) reset(pacer *pacing.Pacer) {
-	b.metadata, b.pacer, b.fieldIndexes = metadata{}, pacer, map[uint64]int{}
-	for index := range b.builders {
-		b.builders[index].Reset()
-	}
+func (b *metadataBuilder) reset(pacer *pacing.Pacer, sinks [tableCount]tokenSink) {
+	b.metadata, b.pacer, b.fieldIndexes, b.sinks = metadata{}, pacer, map[uint64]int{}, sinks
 }
 
 // listField records that the field has a value of its kind. The summary is nil if too many fields are listed.
@@ -115,7 +116,7 @@ func (b *metadataBuilder) addValue(f field, value row.Value) {
 }
 
 func (b *metadataBuilder) flushTokens(fieldHash uint64) {
-	b.builders[getTableIndex(fieldHash)].AddTokens(len(b.frames), fieldHash, b.tokens)
+	b.sinks[getTableIndex(fieldHash)].AddTokens(len(b.frames), fieldHash, b.tokens)
 	b.pacer.AddWork(50 + 20*len(b.tokens))
 	b.tokens = b.tokens[:0]
 }
@@ -155,12 +156,8 @@ func appendBounds(dst []byte, low, high float32) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, math.Float32bits(low)), math.Float32bits(high))
 }
 
-// appendTrailer appends everything that follows the last frame, and returns the PartInfo.MetadataHash.
+// appendTrailer appends the index and the footer, and returns the PartInfo.MetadataHash.
 func (b *metadataBuilder) appendTrailer(dst []byte) ([]byte, uint64) {
-	dst = append(dst, frameEnd)
-	for index := range b.builders {
-		dst, b.tables[index] = b.builders[index].AppendPages(dst, len(b.frames), tablePrecisions[index], b.pacer)
-	}
 	indexStart := len(dst)
 	dst = b.appendIndex(dst)
 	index := dst[indexStart:]

@@ -9,12 +9,14 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
 
 // verifier recomputes the description of a part from its decoded rows. It is pooled for its buffers.
 type verifier struct {
 	reader       partReader
 	metadata     metadataBuilder
+	tokens       [tableCount]tokenindex.Checker
 	summarizer   summarizer
 	lastKey      row.Key
 	lastPosition row.Position
@@ -37,9 +39,17 @@ func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	v := verifierPool.Get().(*verifier)
 	defer v.release()
 	v.reader, v.summarizer.info = partReader{part: part, pacer: &pacing.Pacer{Yield: yield}}, catalog.PartInfo{}
-	v.metadata.reset(v.reader.pacer)
+	v.metadata.reset(v.reader.pacer, [...]tokenSink{&v.tokens[wordTable], &v.tokens[traceTable]})
+	for index, table := range part.tables {
+		v.tokens[index].Reset(table)
+	}
 	for blockIndex := range part.blocks {
 		if err := v.verifyBlock(blockIndex); err != nil {
+			return err
+		}
+	}
+	for index := range part.tables {
+		if err := v.verifyTokens(index); err != nil {
 			return err
 		}
 	}
@@ -48,9 +58,23 @@ func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	if v.buffer, actual.MetadataHash = v.metadata.appendTrailer(v.buffer[:0]); actual != info {
 		return newCorruptError("part has the description %+v, expected %+v", actual, info)
 	}
-	if offset := part.tableOffsets[0] - 1; !bytes.Equal(file[offset:], v.buffer) {
-		return newCorruptError("part filters at offset %d differ from those of its rows", offset)
+	return part.checkBytes(part.tableOffsets[0]-1, string(rune(frameEnd)))
+}
+
+// verifyTokens checks the pages of a table against the tokens of all frames, and adds the table to the metadata.
+func (v *verifier) verifyTokens(tableIndex int) error {
+	part, checker := v.reader.part, &v.tokens[tableIndex]
+	table := part.tables[tableIndex]
+	for pageIndex := range table.GetPageCount() {
+		extent := part.getPageExtent(tableIndex, table.GetPage(pageIndex))
+		if err := v.reader.decodeExtent(extent, func(page []byte) bool { return checker.AddPage(pageIndex, page) }); err != nil {
+			return err
+		}
 	}
+	if !checker.IsMatch() || table.Precision != tablePrecisions[tableIndex] {
+		return newCorruptError("part filters at offset %d differ from those of its rows", part.tableOffsets[tableIndex])
+	}
+	v.metadata.tables[tableIndex] = table
 	return nil
 }
 

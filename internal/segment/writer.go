@@ -11,6 +11,7 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
 
 const (
@@ -40,6 +41,7 @@ type partWriter struct {
 	pacer      *pacing.Pacer
 	encoder    column.Encoder
 	metadata   metadataBuilder
+	tokens     [tableCount]tokenindex.Builder
 	summarizer summarizer
 	file       []byte
 
@@ -66,12 +68,19 @@ func (w *partWriter) writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer
 		w.geometry = *fixedGeometry
 	}
 	w.pacer, w.encoder.Pacer, w.encoder.IsFast = pacer, pacer, w.isFast
-	w.metadata.reset(pacer)
+	w.metadata.reset(pacer, [...]tokenSink{&w.tokens[wordTable], &w.tokens[traceTable]})
+	for index := range w.tokens {
+		w.tokens[index].Reset()
+	}
 	w.summarizer.info = catalog.PartInfo{}
 	w.summarizer.setDefinitions(&buffer.definitions, pacer)
 	w.file = append(resize(w.file, buffer.getSize()/3)[:0], fileHeader...)
 	if err := w.writeFrames(buffer); err != nil {
 		return nil, catalog.PartInfo{}, err
+	}
+	w.file = append(w.file, frameEnd)
+	for index := range w.tokens {
+		w.file, w.metadata.tables[index] = w.tokens[index].AppendPages(w.file, len(w.metadata.frames), tablePrecisions[index], pacer)
 	}
 	info := w.summarizer.info
 	w.file, info.MetadataHash = w.metadata.appendTrailer(w.file)

@@ -2,6 +2,7 @@ package tokenindex
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 
 	"github.com/tovana/tollway/internal/row"
@@ -73,22 +74,34 @@ func (t *Table) LocateToken(token uint64) (page Page, slot uint64) {
 
 // VisitFrames calls visit once for each frame that the page lists in slot.
 func (t *Table) VisitFrames(page []byte, slot uint64, visit func(frameIndex int)) {
-	precision, first := uint64(t.Precision)&63, slot*t.FrameCount
-	var value uint64
-	for position := uint64(0); position < 8*uint64(len(page)); {
-		word := loadWord(page[position/8:]) >> (position % 8)
-		zeroCount := uint64(bits.TrailingZeros32(uint32(word)))
-		value, position = value+zeroCount<<precision, position+zeroCount
-		if zeroCount == 32 {
-			continue
-		}
-		if value += word >> (zeroCount + 1) & (1<<precision - 1); value >= first {
+	first := slot * t.FrameCount
+	for value := range t.listValues(page) {
+		if value >= first {
 			if value-first >= t.FrameCount {
 				return
 			}
 			visit(int(value - first))
 		}
-		value, position = value+1, position+precision+1
+	}
+}
+
+// listValues iterates over the values of a page, in ascending order.
+func (t *Table) listValues(page []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		precision := uint64(t.Precision) & 63
+		var value uint64
+		for position := uint64(0); position < 8*uint64(len(page)); {
+			word := loadWord(page[position/8:]) >> (position % 8)
+			zeroCount := uint64(bits.TrailingZeros32(uint32(word)))
+			value, position = value+zeroCount<<precision, position+zeroCount
+			if zeroCount == 32 {
+				continue
+			}
+			if value += word >> (zeroCount + 1) & (1<<precision - 1); !yield(value) {
+				return
+			}
+			value, position = value+1, position+precision+1
+		}
 	}
 }
 

@@ -51,3 +51,48 @@ func TestLookupHasNoFalseNegativesAndFewFalsePositives(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerAcceptsOnlyTheTokensOfThePages(t *testing.T) {
+	const salt = 0x5555555555555555
+	random := rand.New(rand.NewPCG(1, 1))
+	var builder Builder
+	var checker Checker
+	tokens := make([][]uint64, 3)
+	for frameIndex := range tokens {
+		for range 20_000 {
+			tokens[frameIndex] = append(tokens[frameIndex], random.Uint64N(30_000)*multiplier)
+		}
+		builder.AddTokens(frameIndex, salt, tokens[frameIndex])
+	}
+	pages, table := builder.AppendPages(nil, len(tokens), 7, new(pacing.Pacer))
+	checkTokens := func(table Table, tokens ...[]uint64) bool {
+		checker.Reset(table)
+		for frameIndex, frameTokens := range tokens {
+			for chunk := range slices.Chunk(frameTokens, 500) {
+				checker.AddTokens(frameIndex, salt, chunk)
+			}
+		}
+		for pageIndex := range table.GetPageCount() {
+			if page := table.GetPage(pageIndex); !checker.AddPage(pageIndex, pages[page.Start:page.End]) {
+				return false
+			}
+		}
+		return checker.IsMatch()
+	}
+	if !checkTokens(table, tokens...) || !checkTokens(Table{}) {
+		t.Error("checker rejects a correct table")
+	}
+	narrowed := table
+	narrowed.SlotsPerPage--
+	for name, isAccepted := range map[string]bool{
+		"unlisted token": checkTokens(table, tokens[0], tokens[1], append(slices.Clone(tokens[2]), random.Uint64())),
+		"absent tokens":  checkTokens(table, tokens[0], tokens[1], tokens[2][10:]),
+		"swapped frames": checkTokens(table, tokens[1], tokens[0], tokens[2]),
+		"other slots":    checkTokens(narrowed, tokens...),
+		"no pages":       checkTokens(Table{}, tokens...),
+	} {
+		if isAccepted {
+			t.Errorf("checker accepts %s", name)
+		}
+	}
+}
