@@ -37,7 +37,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 	}
 	r := newRunner(options)
 	defer r.client.closeConnections()
-	report := &Report{Seed: r.options.Seed, Mix: options.Mix, NodeCount: len(options.Addresses)}
+	report := &Report{Seed: r.options.Seed, Mix: options.Mix, NodeCount: len(options.Addresses), FloodStartSeconds: options.FloodStart.Seconds()}
 
 	r.beginPhase(PhaseBackfill)
 	r.runBackfill(ctx)
@@ -45,17 +45,19 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 
 	r.beginPhase(PhaseLoad)
 	stopSampling := r.startSampling(ctx)
+	finishSlowReaders := r.startSlowReaders(ctx)
 	r.runLoad(ctx)
 	report.LoadSeconds = min(time.Since(r.phaseStart), options.Duration).Seconds()
 	report.AcknowledgedRowCount = r.acknowledgedRowCount.Load()
 	report.ServerSamples = stopSampling()
+	finishSlowReaders()
 
 	r.beginPhase(PhaseAudit)
 	r.resumeCursors(ctx)
 	if !options.SkipAudit && ctx.Err() == nil {
 		report.Audit = r.runAudit(ctx)
 	}
-	report.Classes, report.Failures = r.recorder.getClassReports(), r.recorder.getFailures()
+	report.Classes, report.Failures = r.getClassReports(), r.recorder.getFailures()
 	report.Checks = r.checker.GetSummary()
 	report.deriveRates()
 	return report, ctx.Err()
@@ -84,7 +86,7 @@ func newRunner(options Options) *runner {
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1<<32))
 	generator := workload.New(workload.Config{
 		Seed: options.Seed, Run: 1 + rand.Uint32N(workload.MaxRun), Mix: options.Mix, GroupCount: options.GroupCount,
-		MinRequestRows: options.MinRequestRows, MaxRequestRows: options.MaxRequestRows,
+		IsSingleGroup: options.SingleGroup, MinRequestRows: options.MinRequestRows, MaxRequestRows: options.MaxRequestRows,
 		MaxLateness: min(72*time.Hour, options.Retention/2),
 	})
 	checker := history.NewChecker(history.Config{Generator: generator, Retention: options.Retention, ClockSkew: options.ClockSkew})
@@ -108,6 +110,8 @@ const (
 	streamQuery
 	streamAbandonedCursor
 	streamAudit
+	streamFlood
+	streamSlowReader
 )
 
 func (r *runner) newRandom(stream, number uint64) *rand.Rand {
@@ -123,8 +127,8 @@ func (r *runner) runLoad(ctx context.Context) {
 	defer operations.Wait()
 
 	// dispatch starts the operations of a Poisson process, whether or not earlier ones have finished.
-	dispatch := func(stream uint64, rate float64, operate func(number uint64, scheduled time.Time)) {
-		random, scheduled := r.newRandom(streamSchedule, stream), r.phaseStart
+	dispatch := func(stream uint64, start time.Time, rate float64, operate func(number uint64, scheduled time.Time)) {
+		random, scheduled := r.newRandom(streamSchedule, stream), start
 		for number := uint64(0); rate > 0; number++ {
 			scheduled = scheduled.Add(time.Duration(min(random.ExpFloat64()/rate*float64(time.Second), float64(r.options.Duration))))
 			if !scheduled.Before(end) || !sleepUntil(ctx, scheduled.Add(-preparationTime)) {
@@ -138,7 +142,7 @@ func (r *runner) runLoad(ctx context.Context) {
 	if r.options.ClosedLoop == 0 {
 		firstNumber := r.requestCount.Load()
 		operations.Go(func() {
-			dispatch(streamAppend, rowRate/r.generator.GetMeanRequestRows(), func(number uint64, scheduled time.Time) {
+			dispatch(streamAppend, r.phaseStart, rowRate/r.generator.GetMeanRequestRows(), func(number uint64, scheduled time.Time) {
 				r.runAppend(ctx, ClassAppend, r.generator.GetRequest(firstNumber+uint32(number), scheduled), scheduled)
 			})
 		})
@@ -151,7 +155,12 @@ func (r *runner) runLoad(ctx context.Context) {
 		})
 	}
 	operations.Go(func() {
-		dispatch(streamQuery, queryRate, func(number uint64, scheduled time.Time) { r.runQuery(ctx, number, scheduled, end) })
+		dispatch(streamQuery, r.phaseStart, queryRate, func(number uint64, scheduled time.Time) { r.runQuery(ctx, number, scheduled, end) })
+	})
+	operations.Go(func() {
+		dispatch(streamFlood, r.phaseStart.Add(r.options.FloodStart), r.options.ScanFlood, func(number uint64, scheduled time.Time) {
+			r.runFloodScan(ctx, number, scheduled)
+		})
 	})
 	for number := range r.options.AbandonedCursors {
 		scheduled := r.phaseStart.Add(r.options.Duration / time.Duration(r.options.AbandonedCursors+1) * time.Duration(number+1))

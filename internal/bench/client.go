@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -16,47 +18,50 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
-// maxInFlightPerNode bounds the appends, and separately the other requests, that wait for one node.
+// maxInFlightPerNode bounds the appends, the scans of the flood and the other requests that wait for one node, each separately.
 // Further ones fail without being sent, which bounds the memory and sockets that a paused node ties up.
 const maxInFlightPerNode = 1000
 
 // endpoint is where one kind of request to one node goes.
 type endpoint struct {
-	address       string // as in Options.Addresses
-	baseURL       string
-	transport     http.RoundTripper
-	inFlightCount atomic.Int32
+	address          string // as in Options.Addresses
+	baseURL          string
+	transport        http.RoundTripper
+	maxInFlightCount int
+	inFlightCount    atomic.Int32
 }
 
-// client sends single HTTP requests. Appends and queries share no connection.
+// client sends single HTTP requests. Appends, queries, the scan flood and slow readers share no connection.
 type client struct {
-	options                         *Options
-	checker                         *history.Checker
-	appendEndpoints, queryEndpoints []endpoint // by node index
-	nodePopularity                  workload.Distribution
-	ownTransports                   []*http.Transport
+	options                                                              *Options
+	checker                                                              *history.Checker
+	appendEndpoints, queryEndpoints, floodEndpoints, slowReaderEndpoints []endpoint // by node index
+	nodePopularity                                                       workload.Distribution
+	ownTransports                                                        []*http.Transport
 }
 
 func newClient(options *Options, checker *history.Checker) *client {
 	c := &client{options: options, checker: checker, nodePopularity: workload.NewZipf(len(options.Addresses), options.NodeSkew)}
-	c.queryEndpoints = c.newEndpoints(options.Addresses, false)
+	c.queryEndpoints = c.newEndpoints(options.Addresses, maxInFlightPerNode, new(http.Transport))
+	c.floodEndpoints = c.newEndpoints(options.Addresses, maxInFlightPerNode, new(http.Transport))
+	slowDialer := &net.Dialer{Timeout: options.Timeout, Control: limitSocketBuffers}
+	slowTransport := &http.Transport{DialContext: slowDialer.DialContext, ResponseHeaderTimeout: options.Timeout}
+	c.slowReaderEndpoints = c.newEndpoints(options.Addresses, options.SlowReaders, slowTransport)
+	appendTargets, appendTransport := options.Addresses, new(http.Transport)
 	if options.Encoding == workload.EncodingGRPC {
-		c.appendEndpoints = c.newEndpoints(options.GRPCAddresses, true)
-	} else {
-		c.appendEndpoints = c.newEndpoints(options.Addresses, false)
+		appendTargets, appendTransport.Protocols = options.GRPCAddresses, new(http.Protocols)
+		appendTransport.Protocols.SetHTTP2(true)
+		appendTransport.Protocols.SetUnencryptedHTTP2(true)
 	}
+	c.appendEndpoints = c.newEndpoints(appendTargets, maxInFlightPerNode, appendTransport)
 	return c
 }
 
-func (c *client) newEndpoints(targets []string, isHTTP2 bool) []endpoint {
+// newEndpoints uses ownTransport unless Options.Transport is set.
+func (c *client) newEndpoints(targets []string, maxInFlightCount int, ownTransport *http.Transport) []endpoint {
 	transport := c.options.Transport
 	if transport == nil {
-		ownTransport := &http.Transport{MaxIdleConnsPerHost: maxInFlightPerNode, IdleConnTimeout: 30 * time.Second, DisableCompression: true}
-		if isHTTP2 {
-			ownTransport.Protocols = new(http.Protocols)
-			ownTransport.Protocols.SetHTTP2(true)
-			ownTransport.Protocols.SetUnencryptedHTTP2(true)
-		}
+		ownTransport.MaxIdleConnsPerHost, ownTransport.IdleConnTimeout, ownTransport.DisableCompression = maxInFlightCount, 30*time.Second, true
 		c.ownTransports, transport = append(c.ownTransports, ownTransport), ownTransport
 	}
 	endpoints := make([]endpoint, len(targets))
@@ -64,7 +69,7 @@ func (c *client) newEndpoints(targets []string, isHTTP2 bool) []endpoint {
 		if !strings.Contains(target, "://") {
 			target = "http://" + target
 		}
-		endpoints[index] = endpoint{address: c.options.Addresses[index], baseURL: strings.TrimSuffix(target, "/"), transport: transport}
+		endpoints[index] = endpoint{address: c.options.Addresses[index], baseURL: strings.TrimSuffix(target, "/"), transport: transport, maxInFlightCount: maxInFlightCount}
 	}
 	return endpoints
 }
@@ -103,6 +108,8 @@ type call struct {
 	endpoint                          *endpoint
 	path, contentType, idempotencyKey string
 	body                              []byte
+	// wrapBody, unless nil, paces the reads of the response, to which Options.Timeout then does not apply.
+	wrapBody func(io.Reader) io.Reader
 }
 
 // exchange is the result of a call.
@@ -122,8 +129,8 @@ func (c *client) sendCall(ctx context.Context, call call, handle func(*history.R
 	address := call.endpoint.address
 	result := exchange{isHealthy: c.isHealthy(address)}
 	defer call.endpoint.inFlightCount.Add(-1)
-	if call.endpoint.inFlightCount.Add(1) > maxInFlightPerNode {
-		result.err = fmt.Errorf("%s: not sent, because %d requests are in flight", address, maxInFlightPerNode)
+	if int(call.endpoint.inFlightCount.Add(1)) > call.endpoint.maxInFlightCount {
+		result.err = fmt.Errorf("%s: not sent, because %d requests are in flight", address, call.endpoint.maxInFlightCount)
 		return result
 	}
 	buffer, _ := responseBufferPool.Get().(*bytes.Buffer)
@@ -147,8 +154,11 @@ func (c *client) sendCall(ctx context.Context, call call, handle func(*history.R
 }
 
 func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *bytes.Buffer) (status int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
+	if call.wrapBody == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.options.Timeout)
+		defer cancel()
+	}
 	method := http.MethodPost
 	if call.body == nil {
 		method = http.MethodGet
@@ -175,7 +185,11 @@ func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *
 		return 0, err
 	}
 	defer response.Body.Close()
-	if _, err := responseBody.ReadFrom(response.Body); err != nil {
+	var body io.Reader = response.Body
+	if call.wrapBody != nil {
+		body = call.wrapBody(body)
+	}
+	if _, err := responseBody.ReadFrom(body); err != nil {
 		return 0, err
 	}
 	if isGRPC && response.StatusCode == http.StatusOK {

@@ -30,7 +30,7 @@ const (
 
 // Options configures a run. Programs start from NewOptions, which sets the defaults of the tags.
 type Options struct {
-	Addresses     []string      `default:"http://127.0.0.1:7400" help:"HTTP addresses of the nodes."`
+	Addresses     []string      `name:"address" aliases:"addresses" short:"a" env:"TOLLWAY_ADDRESS" default:"http://127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it, or separate addresses by commas. Default: ${default}."`
 	GRPCAddresses []string      `name:"grpc-addresses" help:"gRPC addresses of the same nodes, for --encoding=grpc."`
 	Token         string        `env:"TOLLWAY_TOKEN" help:"Bearer token."`
 	GroupCount    int           `name:"groups" default:"24" help:"Number of groups of the cluster."`
@@ -45,6 +45,7 @@ type Options struct {
 	Mix              workload.Mix  `default:"reference" enum:"reference,incident,logs" help:"One of ${enum}. incident triples the row rate and quintuples the query rate."`
 	Seed             uint64        `help:"Seed of rows, queries and schedule (default: random)."`
 	NodeSkew         float64       `default:"0.5" help:"Zipf exponent of the choice of a node; 0 is uniform."`
+	SingleGroup      bool          `help:"Send all rows, and all queries but trace ID lookups, to group 0."`
 
 	Encoding       workload.Encoding `default:"protobuf" enum:"protobuf,json,grpc,jsonl" help:"Format of appends: one of ${enum}."`
 	MinRequestRows int               `default:"10" help:"Rows in the smallest append."`
@@ -58,6 +59,11 @@ type Options struct {
 	IncompleteShare  float64 `default:"0.1" help:"Share of queries with allow_incomplete."`
 	RepeatShare      float64 `default:"0.05" help:"Share of cursors and of keyed appends that are sent again after they succeeded."`
 	AbandonedCursors int     `help:"Extra cursors to open during the load and abandon. Up to 100 are resumed after it."`
+
+	SlowReaders  int           `help:"Extra connections that request pages and read them at --slow-read-rate."`
+	SlowReadRate int           `default:"4096" help:"Bytes per second that a slow reader reads."`
+	ScanFlood    float64       `placeholder:"RATE" help:"Extra substring and regex scans per second, over all groups."`
+	FloodStart   time.Duration `help:"Time into the load at which slow readers and the scan flood start. The report shows the periods before and after it apart."`
 
 	Timeout      time.Duration `default:"30s" help:"Timeout of one HTTP request."`
 	MaxAttempts  int           `default:"8" help:"Attempts of a continuation or a keyed append."`
@@ -106,11 +112,11 @@ func (o *Options) getRates() (rowRate, queryRate float64) {
 }
 
 func (o *Options) checkValues() error {
-	const maxRate, maxGroupCount, maxPageLimit = 1e9, 4096, 10_000
+	const maxRate, maxGroupCount, maxPageLimit, maxSlowReaders = 1e9, 4096, 10_000, 1_000_000
 	rowRate, queryRate := o.getRates()
 	var problems []error
 	if len(o.Addresses) == 0 {
-		problems = append(problems, errors.New("--addresses is empty"))
+		problems = append(problems, errors.New("--address is empty"))
 	}
 	if o.Encoding == workload.EncodingGRPC && len(o.GRPCAddresses) != len(o.Addresses) {
 		problems = append(problems, fmt.Errorf("--encoding=grpc needs %d --grpc-addresses, one per node, but has %d", len(o.Addresses), len(o.GRPCAddresses)))
@@ -132,6 +138,10 @@ func (o *Options) checkValues() error {
 		checkRange("--pause-scale", o.PauseScale, 0, 1000),
 		checkRange("--incomplete-share", o.IncompleteShare, 0, 1),
 		checkRange("--repeat-share", o.RepeatShare, 0, 1),
+		checkRange("--slow-readers", o.SlowReaders, 0, maxSlowReaders),
+		checkRange("--slow-read-rate", o.SlowReadRate, 1, maxRate),
+		checkRange("--scan-flood", o.ScanFlood, 0, maxRate),
+		checkRange("--flood-start", o.FloodStart, 0, o.Duration),
 		checkRange("--timeout", o.Timeout, time.Millisecond, century),
 		checkRange("--max-attempts", o.MaxAttempts, 1, 1_000_000),
 	)...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -25,6 +26,8 @@ type pager struct {
 	allowIncomplete bool
 	limit           int
 	node            int
+	endpoints       []endpoint                // by node index
+	wrapBody        func(io.Reader) io.Reader // as in call
 
 	history *history.Query
 	// cursor is empty before the first page and after the last.
@@ -44,7 +47,7 @@ type continuation struct {
 }
 
 func (r *runner) newPager(random *rand.Rand, query workload.Query) *pager {
-	return &pager{runner: r, random: random, query: query, limit: r.options.PageLimit, node: r.client.drawNode(random)}
+	return &pager{runner: r, random: random, query: query, limit: r.options.PageLimit, node: r.client.drawNode(random), endpoints: r.client.queryEndpoints}
 }
 
 // fetchPage requests rows until it has p.limit of them or the query ends, and records the wait since
@@ -131,7 +134,7 @@ func (p *pager) requestPage(ctx context.Context, node int, cursor string, limit 
 	if err != nil {
 		return nil, exchange{isHealthy: true, err: err}
 	}
-	queryCall := call{endpoint: &p.client.queryEndpoints[node], path: "/api/v1/query", contentType: "application/json", body: body}
+	queryCall := call{endpoint: &p.endpoints[node], path: "/api/v1/query", contentType: "application/json", body: body, wrapBody: p.wrapBody}
 	result = p.client.sendCall(ctx, queryCall, func(response *history.Response) {
 		p.checkSlots <- struct{}{}
 		defer func() { <-p.checkSlots }()

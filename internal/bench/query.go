@@ -62,6 +62,9 @@ func (r *runner) waitForSchedule(ctx context.Context, scheduled time.Time) {
 func (r *runner) abandonCursor(ctx context.Context, number int, scheduled time.Time) {
 	query := workload.NewFullQuery()
 	query.Groups, query.Descending = []int{number % r.options.GroupCount}, true
+	if r.options.SingleGroup {
+		query.Groups[0] = 0
+	}
 	query.Start = scheduled.Add(-time.Hour).UnixNano()
 	p := r.newPager(r.newRandom(streamAbandonedCursor, uint64(number)), query)
 	p.limit = min(p.limit, abandonedCursorLimit)

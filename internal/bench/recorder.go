@@ -31,6 +31,8 @@ const (
 	ClassExportContinuation Class = "export_continuation"
 	ClassRepeatedCursor     Class = "repeated_cursor"
 	ClassAbandonedCursor    Class = "abandoned_cursor"
+	ClassSlowReader         Class = "slow_reader"
+	ClassScanFlood          Class = "scan_flood"
 	ClassSendLag            Class = "send_lag"
 	ClassBackfill           Class = "backfill"
 	ClassResumedCursor      Class = "resumed_cursor"
@@ -41,24 +43,38 @@ const (
 var classOrder = []Class{
 	ClassAppend, ClassAppendRetry, ClassFirstPage, ClassContinuation, ClassLookupHour, ClassLookupDay, ClassLookupAll,
 	ClassScan, ClassScanProgress, ClassExportFirstPage, ClassExportContinuation, ClassRepeatedCursor,
-	ClassAbandonedCursor, ClassSendLag, ClassBackfill, ClassResumedCursor, ClassAudit,
+	ClassAbandonedCursor, ClassSlowReader, ClassScanFlood, ClassSendLag, ClassBackfill, ClassResumedCursor, ClassAudit,
 }
+
+// floodComparedClasses are reported before and after Options.FloodStart.
+var floodComparedClasses = []Class{ClassAppend, ClassFirstPage, ClassContinuation, ClassScanFlood, ClassSendLag}
 
 const (
 	intervalLength      = 10 * time.Second
 	maxFailuresPerClass = 5
 )
 
-// observations holds the operations of one class that were scheduled in one interval.
+// observations holds the operations of one class that were scheduled in one period.
 type observations struct {
 	Counts
 	latencies []float32 // milliseconds
 }
 
+func (o *observations) addObservations(other *observations) {
+	o.addCounts(other.Counts)
+	o.latencies = append(o.latencies, other.latencies...)
+}
+
+// period is the part of an interval that is before Options.FloodStart, or the rest of it.
+type period struct {
+	intervalIndex int
+	isFlooded     bool
+}
+
 type classRecorder struct {
-	mutex     sync.Mutex
-	intervals map[int]*observations
-	failures  []Failure
+	mutex    sync.Mutex
+	periods  map[period]*observations
+	failures []Failure
 }
 
 // recorder keeps every latency, so its percentiles are exact.
@@ -69,7 +85,7 @@ type recorder struct {
 func newRecorder() *recorder {
 	r := &recorder{classes: map[Class]*classRecorder{}}
 	for _, class := range classOrder {
-		r.classes[class] = &classRecorder{intervals: map[int]*observations{}}
+		r.classes[class] = &classRecorder{periods: map[period]*observations{}}
 	}
 	return r
 }
@@ -82,11 +98,7 @@ func (r *runner) recordExchange(class Class, scheduled time.Time, latency time.D
 	c, offset := r.recorder.classes[class], scheduled.Sub(r.phaseStart)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := int(offset / intervalLength)
-	if c.intervals[index] == nil {
-		c.intervals[index] = new(observations)
-	}
-	interval := c.intervals[index]
+	interval := getOrCreate(c.periods, period{int(offset / intervalLength), offset >= r.options.FloodStart})
 	if !result.isHealthy {
 		interval.UnhealthyCount++
 		return
@@ -111,24 +123,35 @@ func (r *runner) recordExchange(class Class, scheduled time.Time, latency time.D
 	}
 }
 
+func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {
+	if values[key] == nil {
+		values[key] = new(Value)
+	}
+	return values[key]
+}
+
 // getClassReports must be called after all operations have ended, like getFailures.
-func (r *recorder) getClassReports() map[Class]ClassReport {
+func (r *runner) getClassReports() map[Class]ClassReport {
 	reports := map[Class]ClassReport{}
-	for class, c := range r.classes {
-		var report ClassReport
+	for class, c := range r.recorder.classes {
+		if len(c.periods) == 0 {
+			continue
+		}
 		var total observations
-		for _, index := range slices.Sorted(maps.Keys(c.intervals)) {
-			interval := Interval{index * int(intervalLength/time.Second), c.intervals[index].getStatistics()}
-			if len(report.Intervals) == 0 || interval.P99Milliseconds > report.WorstInterval.P99Milliseconds {
-				report.WorstInterval = interval
-			}
-			report.Intervals = append(report.Intervals, interval)
-			total.addCounts(interval.Counts)
-			total.latencies = append(total.latencies, c.intervals[index].latencies...)
+		byInterval, byFlood := map[int]*observations{}, map[bool]*observations{false: {}, true: {}}
+		for period, observed := range c.periods {
+			total.addObservations(observed)
+			getOrCreate(byInterval, period.intervalIndex).addObservations(observed)
+			byFlood[period.isFlooded].addObservations(observed)
 		}
-		if report.Statistics = total.getStatistics(); len(report.Intervals) > 0 {
-			reports[class] = report
+		report := ClassReport{Statistics: total.getStatistics()}
+		for _, index := range slices.Sorted(maps.Keys(byInterval)) {
+			report.addInterval(Interval{index * int(intervalLength/time.Second), byInterval[index].getStatistics()})
 		}
+		if r.options.FloodStart > 0 && slices.Contains(floodComparedClasses, class) {
+			report.Quiet, report.Flooded = new(byFlood[false].getStatistics()), new(byFlood[true].getStatistics())
+		}
+		reports[class] = report
 	}
 	return reports
 }

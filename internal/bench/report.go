@@ -19,6 +19,7 @@ type Report struct {
 
 	// The figures from here to ServerSamples cover the load phase.
 	LoadSeconds          float64 `json:"load_seconds"`
+	FloodStartSeconds    float64 `json:"flood_start_seconds,omitempty"`
 	AcknowledgedRowCount int64   `json:"acknowledged_row_count"`
 	RowsPerSecond        float64 `json:"rows_per_second"`
 	// ServerCPUMicrosecondsPerRow divides all CPU time of the nodes, that of queries too, by the acknowledged rows.
@@ -74,6 +75,17 @@ type ClassReport struct {
 	// WorstInterval is the interval with the highest p99.
 	WorstInterval Interval   `json:"worst_interval"`
 	Intervals     []Interval `json:"intervals"`
+	// Quiet and Flooded describe the operations scheduled before and from Options.FloodStart. They are nil without
+	// that option, and for minor classes.
+	Quiet   *Statistics `json:"quiet,omitempty"`
+	Flooded *Statistics `json:"flooded,omitempty"`
+}
+
+func (r *ClassReport) addInterval(interval Interval) {
+	if len(r.Intervals) == 0 || interval.P99Milliseconds > r.WorstInterval.P99Milliseconds {
+		r.WorstInterval = interval
+	}
+	r.Intervals = append(r.Intervals, interval)
 }
 
 // Failure is a request that got no answer, or an error other than 410 or 429.

@@ -24,6 +24,7 @@ func (r *Report) WriteText(output io.Writer, includeIntervals bool) error {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d s\n", class, report.formatColumns(), worst.formatLatencies(), worst.StartSecond)
 		}
 	}
+	r.writeFloodPeriods(table)
 	if includeIntervals {
 		fmt.Fprintf(table, "\nclass\tfrom\t%s\n", statisticsHeader)
 		for _, class := range classOrder {
@@ -35,6 +36,18 @@ func (r *Report) WriteText(output io.Writer, includeIntervals bool) error {
 	r.writeServerSamples(table, includeIntervals)
 	r.writeChecks(table)
 	return table.Flush()
+}
+
+func (r *Report) writeFloodPeriods(table io.Writer) {
+	if r.FloodStartSeconds == 0 {
+		return
+	}
+	fmt.Fprintf(table, "\nclass\tflood from %g s\t%s\n", r.FloodStartSeconds, statisticsHeader)
+	for _, class := range classOrder {
+		if report := r.Classes[class]; report.Quiet != nil && report.Flooded != nil {
+			fmt.Fprintf(table, "%s\tquiet\t%s\n%[1]s\tflooded\t%[3]s\n", class, report.Quiet.formatColumns(), report.Flooded.formatColumns())
+		}
+	}
 }
 
 func (s *Statistics) formatColumns() string {

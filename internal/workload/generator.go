@@ -70,6 +70,8 @@ type Config struct {
 	Mix Mix
 	// GroupCount defaults to 24.
 	GroupCount int
+	// IsSingleGroup sends all rows, and all queries but trace ID lookups, to group 0.
+	IsSingleGroup bool
 	// MinRequestRows and MaxRequestRows default to 10 and 1,000. Sizes between them are log-uniform.
 	MinRequestRows, MaxRequestRows int
 	// MaxLateness bounds the age of a late row. It defaults to 72 hours.
@@ -134,6 +136,9 @@ func (g *Generator) drawService(r *random, rateFactor float64) int {
 	group := g.groups.GetIndex(r.drawFloat())
 	if !r.drawBool(1 / rateFactor) {
 		group = [...]int{0, groupCount / 8, groupCount / 3}[r.drawInt(3)]
+	}
+	if g.config.IsSingleGroup {
+		group = 0
 	}
 	return group + groupCount*g.groupServices.GetIndex(r.drawFloat())
 }

@@ -112,7 +112,7 @@ func (g *Generator) GetQuery(number uint64, sendTime time.Time, log RequestLog) 
 	case percentile < 10:
 		g.drawLookup(&query, &r, sendTime, log)
 	case percentile < 12:
-		query.Class, query.Filter = ClassScan, scanFilters[r.drawInt(len(scanFilters))]
+		query.Class, query.Filter, query.Groups = ClassScan, scanFilters[r.drawInt(len(scanFilters))], g.getLoadedGroups()
 		if r.drawBool(0.75) {
 			g.drawQueryService(&query, &r)
 		}

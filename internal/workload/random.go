@@ -16,6 +16,8 @@ const (
 	streamTrace
 	streamResource
 	streamContent
+	streamFloodQuery
+	streamSlowReaderQuery
 )
 
 // mixHash derives an independent value from a state and a counter (the SplitMix64 finalizer).
