@@ -61,7 +61,7 @@ func (i *injection) corruptJournals(ctx context.Context) error {
 	if err := i.corruptRunningNode(ctx, "journals"); err != nil {
 		return err
 	}
-	return i.waitForPublication(ctx, true)
+	return i.waitForPublication(ctx)
 }
 
 // corruptParts waits for the repair, because the node reports no missing copy before it has read the damage.

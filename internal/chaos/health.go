@@ -99,7 +99,7 @@ func (c *cluster) findLeader(ctx context.Context) *member {
 
 // waitUntilHealed waits until the build backlog is gone and every source has three copies with every byte intact.
 func (r *runner) waitUntilHealed(ctx context.Context) error {
-	if err := r.waitForPublication(ctx, false); err != nil {
+	if err := r.waitForPublication(ctx); err != nil {
 		return err
 	}
 	return r.waitForHealth(ctx, func(ctx context.Context) error {
@@ -114,9 +114,9 @@ func (r *runner) waitUntilHealed(ctx context.Context) error {
 	})
 }
 
-// waitForPublication waits until the windows that are closed now, and optionally the open ones, are published. The
-// backlog itself need never be 0, since with a short seal interval some window has always just closed.
-func (r *runner) waitForPublication(ctx context.Context, includesOpenWindows bool) error {
+// waitForPublication waits until every window that exists now is published. The backlog metric cannot tell: with a
+// short seal interval some window has always just closed, and after a quorum loss the largest are still open.
+func (r *runner) waitForPublication(ctx context.Context) error {
 	var openWindows map[int]uint64 // by group
 	return r.waitForHealth(ctx, func(ctx context.Context) error {
 		sources, err := r.listServingSources(ctx)
@@ -130,8 +130,7 @@ func (r *runner) waitForPublication(ctx context.Context, includesOpenWindows boo
 			}
 		}
 		for _, source := range sources {
-			openWindow := openWindows[source.Group]
-			if source.Kind != client.KindSegment && (source.LastWindow < openWindow || includesOpenWindows && source.LastWindow == openWindow) {
+			if source.Kind != client.KindSegment && source.LastWindow <= openWindows[source.Group] {
 				return fmt.Errorf("journal %+v is not published", source)
 			}
 		}

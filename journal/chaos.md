@@ -1,0 +1,42 @@
+# Chaos runs
+
+**Problem.** Simulation covers schedules, but not real signals, sockets, files and CPU contention. The goal was 1,000
+faults and 100 million checked rows on real processes, in minutes.
+
+## Design
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Disk and network faults | Wrappers inside a hidden node command | Firewall rules and device-mapper targets need root, so CI could not run them. |
+| Steering | A JSON file that the node polls | Unlike a socket, it applies from the first instruction after a restart. At 10 ms its opens were about 7% of a lightly loaded node's CPU profile, so it is 20 ms. |
+| Failed sync | Discard the writes; fail one sync | Returning EIO while keeping the data would not catch a retried sync. |
+| Fault model | Rounds with one destructive fault, then a wait for recovery | The wait costs 1 s in the median, which leaves about 0.95 faults/s. |
+| Empty backlog | Every window that existed is published | See the wrong guesses. |
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Seed 3, first 45 s: current rows rejected as "more than 24h in the future" | The limit used one node's clock, which had jumped back. Clients do not retry rejected rows. | The limit is at least the voters' clock, as the retention floor implies it. |
+| Seed 4, after 63 faults: six gaps with no disk lost | Nodes never called `journal.RecordStart`. Two were killed between join and open, and each skipped incarnation looked like an old disk. | Record the start before the join. |
+| Seed 4, after 267 faults: a node exited | An empty disk with failing syncs could not store the identity. | Retry, before the join. |
+| Seed 3, after 295 faults: about 800 unpublished windows, still growing 2 minutes later | With 500 to 1,500 scans queued, earliest-deadline order gave a build 1 ms per pass through the queue. More journals made scans slower still. | Builds get every second grant of an overloaded pool. A 100 ms build beside 500 queries took 35 s of simulated time, and now under 0.3 s. |
+
+Each fix has a deterministic regression test, and each failing seed passed afterwards with the same flags. Seed 3 did
+not enter the overload again, so only the regression test shows that the last fix ends one.
+
+## Wrong guesses
+
+- The first heal check waited only for closed windows. After a five-minute quorum loss it reported 0.9 s, while the
+  oversized windows were still open; the backlog metric showed them draining for more than 35 s. It now waits for open
+  windows too.
+- Three runs on a disk shared with other work drove a sync to 200 ms and recovery to 61 s. They were stopped after 549
+  faults, with no violation and no audit. A process kill never loses the page cache, so tmpfs checks the same promises.
+- `single` gave an append p99 of 32 to 214 ms on a machine with other load (4 cores, seal interval 5 s), and 9 to 21 ms
+  on an idle one (8 cores, 20 s). The three differences were not separated.
+
+## Open
+
+- After the five-minute quorum loss, nodes reached their 2 GiB memory limit, and for about 35 s some queries timed out.
+  Each group then has one very large journal. Append p99 was 135 ms in that interval.
+- A row with no timestamp takes the receiving node's clock, however wrong. The workload sends no such rows.
