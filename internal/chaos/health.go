@@ -21,6 +21,8 @@ const (
 	leaderTimeout        = 3 * time.Second
 	leaderRequestTimeout = 300 * time.Millisecond
 	diagnosticsTimeout   = 10 * time.Second
+	// idleIntervalCount is the number of seal intervals for which the window of an idle group stays open.
+	idleIntervalCount = 8
 )
 
 // errGap ends a wait at once: no fault of the model may lose rows, and only an operator can remove a gap.
@@ -118,7 +120,7 @@ func (r *runner) waitUntilHealed(ctx context.Context) error {
 // short seal interval some window has always just closed, and after a quorum loss the largest are still open.
 func (r *runner) waitForPublication(ctx context.Context) error {
 	var openWindows map[int]uint64 // by group
-	return r.waitForHealth(ctx, func(ctx context.Context) error {
+	return waitUntil(ctx, r.options.HealTimeout+idleIntervalCount*r.options.SealInterval, func(ctx context.Context) error {
 		sources, err := r.listServingSources(ctx)
 		if err != nil {
 			return err
