@@ -56,3 +56,70 @@ A patch that no longer matches the Go release fails `Compile` and names the file
 - A guest has at most 4 GiB of memory. It must not use `os/signal`, whose receiver spins under wasip1.
 - The go command does not overlay files in the module cache, so `Compile` needs an installed toolchain, not one that
   `GOTOOLCHAIN` downloaded.
+
+## Random runs
+
+`docs/testing.md` describes the faults and checks. Figures are from a shared, busy AMD EPYC virtual machine.
+
+| Run | Seeds | CPU per seed | Faults | Checked rows | Failed seeds |
+| --- | --- | --- | --- | --- | --- |
+| Native, commit `026b1ca` | 1 to 10,000 | 0.60 s | 103,528 | 14.1M | 116, 3250, 9386 |
+| Native, `53808b6`, also failing on internal errors | 10,001 to 20,000 | 0.63 s | 102,817 | 14.2M | 17413, 17595, 17997, 18890, 18927 |
+| WebAssembly, `f23354d` | 1 to 300 | 8.7 s | not counted | not counted | none |
+
+No answer broke a promise. All eight failures are the open bug below; they stop before the final audit.
+
+The guess was that WebAssembly would cost about twice as much as native, as the test guest did. It costs 14 times as
+much, nearly all in the guest's code, so the long runs are native. They do not replay, and their scheduler does not
+yield at locks. Native runs cost 1.3 s per seed as parallel subtests of one process (measured with a profiler on), and
+0.6 s as processes with `GOMAXPROCS=1`.
+
+The load uses `internal/history` directly. The queries of `internal/bench` select one service and a filter, which would
+match almost none of a run's 500 rows.
+
+### Bugs found
+
+| Bug | Frequency | State |
+| --- | --- | --- |
+| A crash during or just after a disk probe left the 256 KiB `journals/probe` for good. | 6 of 100 seeds | Fixed: `journal.Open` deletes it. |
+| A node with a new and full disk exited, because it could not write `identity.json`. | 2 of 600 | Fixed: it retries. |
+| A start on a disk that cannot be written looks like an old disk, and can cause a false gap. | 8 of 20,000 | Open. |
+
+In the open bug, `RecordStart` fails and the node joins anyway. The manifest then has fewer starts than incarnations, so
+`advanceTo` discards its history, and the node reports `MayBeTruncated` for each unsealed shard whose file it never
+created. If a second replica reports the same, the seal records a gap, and queries answer 503 until `accept-gap`. In
+seven seeds the second replica had an old or empty disk. In seed 17595 no disk was damaged: two were full.
+
+| Possible fix | Cost |
+| --- | --- |
+| Join only after `RecordStart` succeeds | A full node could neither serve reads nor delete dead files, so it could stay full. |
+| Count the current start in memory | Fixes only a single unrecorded start, as in seed 18890. |
+| Record a start by renaming a file | Needs no data block, but can still fail. |
+| Mark the incarnation as unrecorded in the catalog; it acknowledges nothing until an edit clears the mark | Complete, but changes the join, the manifest and the seal. |
+
+Two more limits came from reading the code while writing the fault model:
+
+- `identity.json` has no checksum. A flipped bit stops the node or, without `--node-id`, can change its ID. Bit flips
+  spare this file.
+- `verify` reads neither unsealed shards nor the catalog log, so a clean result does not show that they are intact.
+
+### Seeded bugs
+
+The first seed that named each bug, in one native run. The last three run only with `-rare-bugs`.
+
+| Seed | Bug |
+| --- | --- |
+| 1 | No deduplication of copies, a window served twice, a window skipped, a frontier ignored, wrong order, Gone without cause, changed generation, intake refused, dead parts kept |
+| 3 | Stale generation for a first page, bounds that lie |
+| 6 | Acknowledge at one replica |
+| 8 | Seal from one replica |
+| 12 | Incomplete without a request |
+| 13 | A part is never restored |
+| 22 | Partial rows instead of Gone |
+| 49 | Acknowledge before sync |
+| 81 | Unreadable source as empty |
+| 116 | Trust a restarted replica |
+
+One build holds all bugs, each behind a variable; a build per bug would cost more than the runs. The store has no seeded
+bug for `outside_query`, `altered_row`, `unstable_row` or `unstable_cursor`; the reference server in `internal/bench`
+has. Computation takes no virtual time, so the simulation cannot check append latency under query load.

@@ -91,6 +91,7 @@ var seededBugs = []seededBug{
 
 // TestSeededBugs expects the simulation to name each bug.
 func TestSeededBugs(t *testing.T) {
+	skipUnderRaceDetector(t)
 	t.Parallel()
 	executable := buildWithBugs(t)
 	for _, bug := range seededBugs {

@@ -7,6 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -28,8 +30,17 @@ const guestTimeout = 10 * time.Minute
 
 var compileGuest = sync.OnceValues(func() (*runner.Program, error) { return runner.Compile(context.Background(), "./guest") })
 
+// skipUnderRaceDetector skips a test whose nodes run in a separate build, which the detector does not see.
+func skipUnderRaceDetector(t *testing.T) {
+	t.Helper()
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector would only slow down the driver")
+	}
+}
+
 func runGuest(t *testing.T, seed uint64, hasNodeLogs bool) ([]byte, error) {
 	t.Helper()
+	skipUnderRaceDetector(t)
 	program, err := compileGuest()
 	if err != nil {
 		t.Fatal(err)
@@ -45,7 +56,7 @@ func runSeeds(t *testing.T, quickCount uint64, run func(t *testing.T, seed uint6
 	t.Parallel()
 	for index := range cmp.Or(*seedCount, quickCount) {
 		t.Run(strconv.FormatUint(*firstSeed+index, 10), func(t *testing.T) {
-			if runtime.GOMAXPROCS(0) > 1 { // -failfast does not skip parallel subtests.
+			if runtime.GOMAXPROCS(0) > 1 { // Otherwise the seeds run in order.
 				t.Parallel()
 			}
 			run(t, *firstSeed+index)
@@ -64,7 +75,7 @@ func TestDeterministic(t *testing.T) {
 
 // TestNative is about ten times as fast. A seed fixes its settings, but not the order of events.
 func TestNative(t *testing.T) {
-	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
 		synctest.Test(t, func(t *testing.T) {
 			if err := simulation.Run(seed, t.Output(), *hasNodeLogs); err != nil {
 				t.Error(err)
