@@ -33,6 +33,7 @@ func (m *regexMatcher) matchesText(text []byte) bool {
 func newRegexSearch(pattern string, tree *syntax.Regexp) (s *search, err error) {
 	s = &search{}
 	s.requireLiterals(tree, false, false)
+	s.selectASCIIFragment()
 	if s.matcher, err = newRegexMatcher(pattern, s.literal); err != nil {
 		return nil, err
 	}

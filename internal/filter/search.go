@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math/bits"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tovana/tollway/internal/row"
@@ -19,12 +20,40 @@ type search struct {
 	fragment  []byte      // in every matching text if case is ignored
 	tokens    []uint64    // of every matching text
 	isWord    bool        // fragment is bounded by non-word characters
+	// asciiFragment is part of fragment, and is in every matching text if only ASCII case is ignored. It is nil unless
+	// it is longer than literal.
+	asciiFragment []byte
 }
+
+// selectASCIIFragment sets s.asciiFragment. K and S are left out, because U+212A and U+017F fold to them.
+func (s *search) selectASCIIFragment() {
+	isExcluded := func(character rune) bool {
+		return character >= utf8.RuneSelf || strings.ContainsRune("kKsS", character)
+	}
+	for piece := range bytes.FieldsFuncSeq(s.fragment, isExcluded) {
+		if len(piece) >= minWordLiteralLength && len(piece) > max(len(s.literal), len(s.asciiFragment)) {
+			s.asciiFragment = piece
+		}
+	}
+}
+
+// GetRequiredFragment returns bytes that every matching row.KindString value contains if ASCII case is ignored, or nil.
+// They are GetRequiredLiteral or longer.
+func (p *Predicate) GetRequiredFragment() []byte {
+	if s, ok := p.condition.(*search); ok && s.asciiFragment != nil {
+		return s.asciiFragment
+	}
+	return p.GetRequiredLiteral()
+}
+
+// FindCandidate returns an offset of text before which fragment does not occur, ignoring ASCII case, or -1 if it does
+// not occur at all. fragment must not be empty.
+func FindCandidate(text, fragment []byte) int { return findCandidate(text, fragment, 0) }
 
 func (s *search) Matches(value row.Value) bool {
 	switch value.Kind {
 	case row.KindString, row.KindBytes:
-		return s.matcher.matchesText(value.Data)
+		return (s.asciiFragment == nil || FindCandidate(value.Data, s.asciiFragment) >= 0) && s.matcher.matchesText(value.Data)
 	case row.KindArray, row.KindMap:
 		return matchesAnyElement(s, value)
 	case row.KindID:
@@ -77,13 +106,18 @@ func (s substring) matchesText(text []byte) bool {
 func findCandidate(text, needle []byte, offset int) int {
 	middleIndex, lastIndex := len(needle)/2, len(needle)-1
 	first, middle, last := lowBits*uint64(needle[0]), lowBits*uint64(needle[middleIndex]), lowBits*uint64(needle[lastIndex])
-	for ; offset+lastIndex+8 <= len(text); offset += 8 {
-		difference := binary.LittleEndian.Uint64(text[offset:offset+8]) ^ first
-		difference |= binary.LittleEndian.Uint64(text[offset+middleIndex:offset+middleIndex+8]) ^ middle
-		difference |= binary.LittleEndian.Uint64(text[offset+lastIndex:offset+lastIndex+8]) ^ last
+	// The last chunk ends with the text, and overlaps the previous one.
+	for lastChunk := len(text) - lastIndex - 8; lastChunk >= 0 && offset < lastChunk+8; offset += 8 {
+		start := min(offset, lastChunk)
+		difference := binary.LittleEndian.Uint64(text[start:start+8]) ^ first
+		difference |= binary.LittleEndian.Uint64(text[start+middleIndex:start+middleIndex+8]) ^ middle
+		difference |= binary.LittleEndian.Uint64(text[start+lastIndex:start+lastIndex+8]) ^ last
 		difference &^= caseBits
-		if zeroBytes := (difference - lowBits) &^ difference & highBits; zeroBytes != 0 {
-			return offset + bits.TrailingZeros64(zeroBytes)/8
+		if (difference-lowBits)&^difference&highBits != 0 {
+			zeroBytes := ^(difference&^highBits + lowBits*0x7F | difference) & highBits
+			if zeroBytes >>= 8 * (offset - start); zeroBytes != 0 {
+				return offset + bits.TrailingZeros64(zeroBytes)/8
+			}
 		}
 	}
 	for ; offset+lastIndex < len(text); offset++ {

@@ -33,6 +33,7 @@ func newWordSearch(operand string) *search {
 			s.literal = caseless
 		}
 	}
+	s.selectASCIIFragment()
 	return s
 }
 

@@ -111,6 +111,7 @@ func (s *session) countSource(ctx context.Context, opened segment.Source, expres
 	counter := sourceCounter{breakdown: Breakdown{Interval: request.Interval}, entryIndexes: map[tallyKey]int{}, valueIndexes: map[string]int{}}
 	scan := segment.ScanRequest{
 		Filter: expression, Snapshot: &request.Selection.Snapshot, Range: request.Selection.Range, Limit: countChunkRows, Yield: s.task.Yield,
+		IsTransient: request.By == nil, // A breakdown fetches rows, and so reads each block again.
 	}
 	for !scan.Range.IsEmpty() && ctx.Err() == nil {
 		result, err := segment.Scan([]segment.Source{opened}, scan)
@@ -120,7 +121,7 @@ func (s *session) countSource(ctx context.Context, opened segment.Source, expres
 		if err != nil {
 			return sourceTallies{}, err
 		}
-		scan.Range = result.Remaining
+		scan.Range, scan.Buffer = result.Remaining, result.Matches
 	}
 	return counter.sourceTallies, ctx.Err()
 }

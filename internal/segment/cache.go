@@ -64,6 +64,10 @@ func (c *Cache) GetMemorySize() int64 {
 	return c.size
 }
 
+// admitsScan reports whether a scan that has read bytesRead encoded bytes may add more. Those decode to about a
+// twentieth of the budget, so a long scan leaves the rest of the cache to other queries.
+func (c *Cache) admitsScan(bytesRead int64) bool { return c != nil && bytesRead < c.budget/128 }
+
 func (c *Cache) getValue(key cacheKey) any {
 	if c == nil {
 		return nil

@@ -144,6 +144,7 @@ func (c *cursor) openPart(s *scanner) (err error) {
 func (c *cursor) filterWindow(s *scanner) (err error) {
 	reader := &c.reader
 	if c.rows.isEmpty() {
+		reader.isTransient = s.IsTransient || !reader.cache.admitsScan(s.stats.BytesRead)
 		if err := reader.loadBlock(c.blocks.takeNext(1, s.Descending).start); err != nil {
 			return err
 		}
@@ -201,6 +202,7 @@ func (c *cursor) updateBound(s *scanner) {
 		s.stats.BlocksSkipped++
 	}
 	c.isExhausted = true
+	c.reader.releaseColumns()
 }
 
 func (c *cursor) getMatchPosition() row.Position {

@@ -191,7 +191,7 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 		}
 		c := columnMatcher{columnIndex: columnIndex}
 		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
-			if c.values, err = reader.loadColumn(columnIndex); err != nil {
+			if c.values, err = reader.loadSelection(columnIndex, column.Selection{Fragment: m.GetRequiredFragment()}); err != nil {
 				return err
 			}
 			c.verdicts = make([]verdict, c.values.EntryCount)
@@ -219,19 +219,24 @@ func (m *predicateMatcher) bindShape(shapeIndex uint16) {
 	shape.runs, shape.isBound = m.runs[start:], true
 }
 
-// searchColumns rules out the entries that lack the required literal, in one search of each column of which enough
+// searchColumns rules out the entries that lack the required text, in one search of each column of which enough
 // is needed with rowCount more rows. It reports whether any column can still match.
 func (m *predicateMatcher) searchColumns(reader *partReader, rowCount int) (canMatch bool) {
 	m.rowCount += rowCount
-	literal := m.GetRequiredLiteral()
+	literal, fragment := m.GetRequiredLiteral(), m.GetRequiredFragment()
 	for index := range m.columns {
 		c := &m.columns[index]
-		if c.canMatch && !c.isSearched && len(literal) > 0 && c.values.Kind == row.KindString && literalSearchRatio*m.rowCount >= len(c.verdicts) {
+		if c.canMatch && !c.isSearched && len(fragment) > 0 && c.values.Kind == row.KindString && literalSearchRatio*m.rowCount >= len(c.verdicts) {
 			c.isSearched, c.canMatch = true, false
 			for entryIndex := range c.verdicts {
 				c.verdicts[entryIndex] = verdictFalse
 			}
-			c.values.FindLiteral(literal, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
+			markCandidate := func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true }
+			if len(fragment) > len(literal) {
+				c.values.FindEntries(func(text []byte) int { return filter.FindCandidate(text, fragment) }, markCandidate)
+			} else {
+				c.values.FindLiteral(literal, markCandidate)
+			}
 			reader.pacer.AddWork(c.values.GetMemorySize() / 4)
 		}
 		canMatch = canMatch || c.canMatch

@@ -7,6 +7,9 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
+// benchmarkCacheSize is about that of a node with the default memory limit.
+const benchmarkCacheSize = 300 << 20
+
 // pageReader does a replica's work for a page: scan, fetch and JSON.
 type pageReader struct {
 	encoder row.JSONEncoder
@@ -65,12 +68,14 @@ func benchmarkSources(b *testing.B, name string, request ScanRequest, openSource
 	var reader pageReader
 	b.Run(name+"/cold", func(b *testing.B) {
 		for b.Loop() {
-			reader.readPage(b, openSources(NewCache(1<<30)), request)
+			reader.readPage(b, openSources(NewCache(benchmarkCacheSize)), request)
 		}
 	})
 	b.Run(name+"/warm", func(b *testing.B) {
-		sources := openSources(NewCache(1 << 30))
-		reader.readPage(b, sources, request)
+		sources := openSources(NewCache(benchmarkCacheSize))
+		for range 8 { // A long scan caches only some of its blocks.
+			reader.readPage(b, sources, request)
+		}
 		for b.Loop() {
 			reader.readPage(b, sources, request)
 		}

@@ -1,12 +1,18 @@
 package segment
 
 import (
+	"math/bits"
+	"slices"
 	"sort"
+	"sync"
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
+
+// nearbyRows is the distance from its previous result within which findRow searches first.
+const nearbyRows = 8
 
 // partReader holds one block of a part and its dictionary, for one goroutine. If journal is set instead of part,
 // the block is a run of a journal.
@@ -22,7 +28,20 @@ type partReader struct {
 	dictionary *dictionary
 	// foundRow is the last result of findRow.
 	foundRow int
+
+	// isTransient makes the reader add nothing to the cache, and decode columns into pooled memory.
+	isTransient bool
+	// transientColumns holds the pooled columns that the reader has decoded from the current block.
+	transientColumns []transientColumn
 }
+
+type transientColumn struct {
+	*column.Column
+	pool *sync.Pool
+}
+
+// columnPools holds columns by the bit length of their encoded size, so that their buffers suit the next use.
+var columnPools [33]sync.Pool
 
 func (r *partReader) getCacheKey(f *frame) cacheKey {
 	return cacheKey{contentHash: r.part.info.ContentHash, header: f.header}
@@ -53,12 +72,15 @@ func (r *partReader) loadBlock(blockIndex int) error {
 		}); err != nil {
 			return err
 		}
-		b = r.cache.addValue(key, b, b.getMemorySize()).(*block)
+		if !r.isTransient {
+			b = r.cache.addValue(key, b, b.getMemorySize()).(*block)
+		}
 	}
 	if len(b.times) != int(f.rowCount) || b.times[0] != f.minTime || b.times[len(b.times)-1] != f.maxTime {
 		return newCorruptError("part block at offset %d contradicts its bounds of %d rows from %d to %d",
 			f.header.offset, f.rowCount, f.minTime, f.maxTime)
 	}
+	r.releaseColumns()
 	r.block, r.blockIndex, r.dictionary = b, blockIndex, d
 	return nil
 }
@@ -82,6 +104,9 @@ func (r *partReader) loadDictionary(frameIndex int) (*dictionary, error) {
 	}); err != nil {
 		return nil, err
 	}
+	if r.isTransient {
+		return d, nil
+	}
 	return r.cache.addValue(key, d, d.memorySize).(*dictionary), nil
 }
 
@@ -89,23 +114,53 @@ func (r *partReader) getField(columnIndex int) field {
 	return r.dictionary.fields[r.block.columns[columnIndex].fieldIndex]
 }
 
-// loadColumn returns a column of the current block.
+// loadColumn returns a column of the current block, and caches it.
 func (r *partReader) loadColumn(columnIndex int) (*column.Column, error) {
-	b := r.block
-	values := b.decoded[columnIndex].Load()
+	values := r.block.decoded[columnIndex].Load()
 	if values != nil {
 		return values, nil
 	}
-	if err := r.decodeExtent(b.extents[columnIndex], func(encoded []byte) bool {
-		values = column.Decode(encoded, r.getField(columnIndex).kind, int(b.columns[columnIndex].valueCount))
-		return values != nil
-	}); err != nil {
+	values = new(column.Column)
+	if err := r.decodeColumn(columnIndex, values, column.Selection{}); err != nil {
 		return nil, err
 	}
-	if b.decoded[columnIndex].CompareAndSwap(nil, values) {
-		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), b, values.GetMemorySize())
+	if r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
+		r.growBlock(values.GetMemorySize())
 	}
 	return values, nil
+}
+
+// loadSelection is loadColumn, except that a transient reader decodes only selection. Its result is then valid until
+// releaseColumns, which a change of block calls.
+func (r *partReader) loadSelection(columnIndex int, selection column.Selection) (*column.Column, error) {
+	if !r.isTransient || r.block.decoded[columnIndex].Load() != nil {
+		return r.loadColumn(columnIndex)
+	}
+	pool := &columnPools[bits.Len32(r.block.extents[columnIndex].size)]
+	values, _ := pool.Get().(*column.Column)
+	if values == nil {
+		values = new(column.Column)
+	}
+	r.transientColumns = append(r.transientColumns, transientColumn{values, pool})
+	return values, r.decodeColumn(columnIndex, values, selection)
+}
+
+func (r *partReader) decodeColumn(columnIndex int, values *column.Column, selection column.Selection) error {
+	return r.decodeExtent(r.block.extents[columnIndex], func(encoded []byte) bool {
+		return values.DecodeSelection(encoded, r.getField(columnIndex).kind, int(r.block.columns[columnIndex].valueCount), selection)
+	})
+}
+
+// growBlock adds to the cached size of the current block.
+func (r *partReader) growBlock(size int) {
+	r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, size)
+}
+
+func (r *partReader) releaseColumns() {
+	for _, values := range r.transientColumns {
+		values.pool.Put(values.Column)
+	}
+	r.transientColumns = slices.Delete(r.transientColumns, 0, len(r.transientColumns))
 }
 
 func (r *partReader) getOrigin(rowIndex int) *origin {
@@ -138,18 +193,17 @@ func (r *partReader) readRow(rowIndex int, values []byte) (codedRow, error) {
 
 // findRow returns the index of the first row of the current block whose key is at least key, or the row count.
 func (r *partReader) findRow(key row.Key) int {
-	times := r.block.times
-	// Fetch mostly asks for a neighbor of the previous row.
-	for _, rowIndex := range [...]int{r.foundRow - 1, r.foundRow + 1} {
-		if rowIndex > 0 && rowIndex < len(times) && times[rowIndex] == key.Time && times[rowIndex-1] < key.Time && r.getKey(rowIndex) == key {
-			r.foundRow = rowIndex
-			return rowIndex
-		}
+	times, start, end := r.block.times, 0, len(r.block.times)
+	// Fetch mostly asks for a row near the previous one.
+	if low, high := r.foundRow-nearbyRows, r.foundRow+nearbyRows; low >= 0 && high < end && times[low] < key.Time && key.Time < times[high] {
+		start, end = low, high
 	}
-	r.foundRow = sort.Search(len(times), func(rowIndex int) bool {
-		return times[rowIndex] > key.Time || times[rowIndex] == key.Time && r.getKey(rowIndex).Compare(key) >= 0
-	})
-	return r.foundRow
+	offset, hasTime := slices.BinarySearch(times[start:end], key.Time)
+	if start += offset; hasTime && r.getKey(start).Compare(key) < 0 {
+		start += sort.Search(end-start, func(offset int) bool { return r.getKey(start+offset).Compare(key) >= 0 })
+	}
+	r.foundRow = start
+	return start
 }
 
 // findKey returns the index of the first row of the current block that has key, or -1.

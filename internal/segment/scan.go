@@ -28,6 +28,10 @@ type ScanRequest struct {
 	Limit int
 	// Deadline stops the scan as soon as it has made some progress.
 	Deadline time.Time
+	// IsTransient makes the scan add nothing from parts to their cache. It suits a scan that reads each block once.
+	IsTransient bool
+	// Buffer, if its capacity suffices, is the memory of ScanResult.Matches.
+	Buffer []Match
 	// Yield is called after about every 200 µs of work, with no lock held.
 	Yield func()
 }
@@ -90,7 +94,7 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 		}
 	}
 	heap.Init(s)
-	result := ScanResult{Remaining: row.Range{Low: s.Range.High, High: s.Range.High}}
+	result := ScanResult{Matches: s.Buffer[:0], Remaining: row.Range{Low: s.Range.High, High: s.Range.High}}
 	// The scan can stop only at a bound other than lastBound, which is that of the last match or the range's start.
 	lastBound, keyCount, isFinished := s.getStartBound(), 0, false
 	for len(s.cursors) > 0 {
@@ -119,7 +123,7 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 		}
 		if c.isExhausted {
 			heap.Pop(s)
-		} else {
+		} else if len(s.cursors) > 1 {
 			heap.Fix(s, 0)
 		}
 	}

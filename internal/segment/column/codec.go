@@ -17,9 +17,7 @@ const MaxStreamSize = 8 << 20
 
 // Encoder holds the reusable memory for encoding. It is not safe for concurrent use.
 type Encoder struct {
-	// IsFast selects the codecs for data that stays in memory: S2, and no entropy coding.
-	IsFast bool
-	Pacer  *pacing.Pacer
+	Pacer *pacing.Pacer
 
 	huffman    huff0.Scratch
 	zstd       *zstd.Encoder
@@ -41,6 +39,8 @@ type Decoder struct {
 	plane    []byte
 	integers []uint64
 	expander templateDecoder
+	// selection applies to the column that is being read.
+	selection Selection
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}
@@ -54,7 +54,7 @@ func NewDecoder(encoded []byte) *Decoder {
 
 // Release returns the decoder to the pool.
 func (d *Decoder) Release() {
-	d.Rest = nil
+	d.Rest, d.selection = nil, Selection{}
 	decoderPool.Put(d)
 }
 

@@ -81,7 +81,13 @@ func (c *Column) GetEntry(entryIndex uint32, rowTime int64, buffer *[binary.MaxV
 func (c *Column) AppendValue(dst []byte, valueIndex uint32, rowTime int64) []byte {
 	entryIndex := c.GetEntryIndex(valueIndex)
 	if c.representation < entriesNumbers {
-		return row.AppendBytes(dst, c.getBytes(entryIndex))
+		data := c.getBytes(entryIndex)
+		if start := len(dst); len(data) <= 16 && cap(data) >= 16 && cap(dst)-start > 16 { // A fixed-size copy needs no call.
+			target := dst[start : start+17]
+			target[0], *(*[16]byte)(target[1:]) = byte(len(data)), [16]byte(data[:16])
+			return dst[:start+1+len(data)]
+		}
+		return row.AppendBytes(dst, data)
 	}
 	start := len(dst)
 	dst = c.appendNumber(append(dst, 0), entryIndex, rowTime)
@@ -142,18 +148,26 @@ func (c *Column) FindLiteral(literal []byte, visit func(entryIndex uint32)) {
 			suffix = literal[index:]
 		}
 	}
+	c.FindEntries(func(text []byte) int { return bytes.Index(text, suffix) }, func(entryIndex uint32) {
+		if bytes.Contains(c.getBytes(entryIndex), literal) {
+			visit(entryIndex)
+		}
+	})
+}
+
+// FindEntries calls visit, in ascending order, for each entry of a KindString column in which find reports an offset.
+// find gets the concatenated entries that remain, and returns an offset in them or -1.
+func (c *Column) FindEntries(find func(text []byte) int, visit func(entryIndex uint32)) {
 	for entryIndex := uint32(0); ; entryIndex++ {
 		start := c.offsets[entryIndex]
-		distance := bytes.Index(c.data[start:], suffix)
+		distance := find(c.data[start:])
 		if distance < 0 {
 			return
 		}
 		for start += uint32(distance); c.offsets[entryIndex+1] <= start; {
 			entryIndex++
 		}
-		if bytes.Contains(c.getBytes(entryIndex), literal) {
-			visit(entryIndex)
-		}
+		visit(entryIndex)
 	}
 }
 
@@ -212,15 +226,15 @@ func (c *Column) readCodes(d *Decoder, valueCount int) bool {
 		return true
 	}
 	var usedCount uint64
-	for index, code := range d.ReadIntegers(valueCount) {
+	storedCodes := d.ReadIntegers(valueCount)
+	codes := c.codes[:len(storedCodes)]
+	for index, code := range storedCodes {
 		if code > usedCount {
 			return false
 		}
-		if code == 0 {
-			usedCount++
-			code = usedCount
-		}
-		c.codes[index] = uint16(code - 1)
+		isFirstUse := (code - 1) >> 63 // A branch on this would be unpredictable.
+		usedCount += isFirstUse
+		codes[index] = uint16(code + usedCount&-isFirstUse - 1)
 	}
 	return usedCount == uint64(c.EntryCount) && usedCount > 0
 }

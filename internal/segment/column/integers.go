@@ -90,7 +90,7 @@ func (e *Encoder) compressPlane(plane []byte) []byte {
 	if string(plane[1:]) == string(plane[:len(plane)-1]) {
 		return plane[:1]
 	}
-	if e.IsFast || len(plane) < minHuffmanLength {
+	if len(plane) < minHuffmanLength {
 		return plane
 	}
 	e.huffman.Reuse, e.huffman.WantLogLess = huff0.ReusePolicyNone, 4
@@ -122,13 +122,21 @@ func (d *Decoder) readIntegersInto(numbers []uint64) {
 	if planeCount > 0 {
 		divisor = d.ReadUvarint()
 	}
-	for index := range residuals {
-		residuals[index] = low
+	if planeCount == 0 {
+		for index := range residuals {
+			residuals[index] = low
+		}
 	}
 	for planeIndex := range planeCount {
 		plane, weight := d.readPlane(len(residuals)), divisor<<(8*planeIndex)
-		for index := range residuals[:len(plane)] {
-			residuals[index] += uint64(plane[index]) * weight
+		if target := residuals[:len(plane)]; planeIndex == 0 {
+			for index, digit := range plane {
+				target[index] = low + uint64(digit)*weight
+			}
+		} else {
+			for index, digit := range plane {
+				target[index] += uint64(digit) * weight
+			}
 		}
 	}
 	if flags >= deltaFlag {

@@ -22,6 +22,7 @@ type templateDecoder struct {
 	texts, bits []byte
 	pieces      []templatePiece
 	firstPieces []uint32
+	flags       []bool
 }
 
 // readTemplated reads what appendTemplated wrote. It reports whether that is well formed.
@@ -38,8 +39,8 @@ func (c *Column) readTemplated(d *Decoder) bool {
 	if c.KeepsWords {
 		c.words = append(append(resize(c.words, len(t.column.data)+len(t.texts)+size+chunkMargin)[:0], t.column.data...), t.texts...)
 	}
-	isValid := !d.Failed && t.expandEntries(c, size, classes)
-	c.data = c.data[:size]
+	isValid := !d.Failed && t.expandEntries(c, size, classes, t.selectEntries(c, d.selection))
+	c.data = c.data[:min(size, int(c.offsets[c.EntryCount]))]
 	return isValid
 }
 
@@ -69,30 +70,45 @@ func (t *templateDecoder) splitTemplates() bool {
 	return true
 }
 
-// expandEntries fills c.data and c.offsets. It reports whether that gives size bytes and uses every variable.
-func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte) bool {
+// expandEntries fills c.data and c.offsets. It reports whether that gives size bytes and uses every variable. If
+// isSelected is not nil, it leaves the other entries empty, and checks only what it expands.
+func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte, isSelected []bool) bool {
 	var recent [1 << recentIndexBits]uint64
 	var position uint64
 	output, templates, texts, end := c.data, t.column.data[:len(t.column.data)+chunkMargin], t.texts, 0
 	bitLimit := 8 * uint64(len(t.bits)-chunkMargin)
 	for entryIndex := range uint32(c.EntryCount) {
+		// A skipped entry is still read if a selected one follows, because numbers refer to earlier ones.
+		isSkipped := isSelected != nil && (int(entryIndex) >= len(isSelected) || !isSelected[entryIndex])
+		if isSkipped {
+			if output[min(end, size)], end = 0, end+1; int(entryIndex) >= len(isSelected) {
+				c.offsets[entryIndex+1] = uint32(end)
+				continue
+			}
+		}
 		for pieceIndex := t.firstPieces[t.column.GetEntryIndex(entryIndex)]; ; pieceIndex++ {
 			piece := &t.pieces[pieceIndex]
 			length := int(piece.end - piece.start)
-			if end+length > size {
-				return false
+			if !isSkipped {
+				if end+length > size {
+					return false
+				}
+				if *(*[chunkMargin]byte)(output[end:]) = [chunkMargin]byte(templates[piece.start:]); length > chunkMargin {
+					copy(output[end:], templates[piece.start:piece.end])
+				}
+				end += length
 			}
-			if *(*[chunkMargin]byte)(output[end:]) = [chunkMargin]byte(templates[piece.start:]); length > chunkMargin {
-				copy(output[end:], templates[piece.start:piece.end])
-			}
-			if end += length; piece.format == 0 {
+			if piece.format == 0 {
 				break
 			}
 			if piece.format == formatText {
 				if length = bytes.IndexByte(texts, 0); length < 0 || end+length > size {
 					return false
 				}
-				end, texts = end+copy(output[end:], texts[:length]), texts[length+1:]
+				if !isSkipped {
+					end += copy(output[end:], texts[:length])
+				}
+				texts = texts[length+1:]
 				continue
 			}
 			if len(classes) == 0 || classes[0] > classRecent || position > bitLimit {
@@ -111,7 +127,9 @@ func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte) boo
 			recentIndex := getRecentIndex(number)
 			recent[recentIndex] = selectRecent(recent[recentIndex], number)
 			piece.previous, classes, position = number, classes[1:], position+uint64(bitCount)
-
+			if isSkipped {
+				continue
+			}
 			digits := (*[maxNumberDigits]byte)(output[end:])
 			if piece.format == formatDecimal && number < 1e8 {
 				length = putShortDecimal(digits, number)
@@ -125,6 +143,9 @@ func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte) boo
 			}
 		}
 		c.offsets[entryIndex+1] = uint32(end)
+	}
+	if isSelected != nil {
+		return end <= size
 	}
 	return end == size && len(classes) == 0 && len(texts) == 0 && (position+7)/8 == bitLimit/8
 }
