@@ -16,7 +16,7 @@ import (
 // buildSmallPart returns a part of about 2 KiB with several blocks and dictionaries.
 func buildSmallPart(t testing.TB, seed uint64) (testPart, []modelRow) {
 	batches := generateBatches(rand.New(rand.NewPCG(seed, 2)), 5, 10)
-	return buildParts(t, batches, BuilderOptions{geometry: &geometry{8, 1 << 20, 600, false}})[0], buildModel(t, batches)
+	return buildParts(t, batches, BuilderOptions{geometry: &geometry{8, 1 << 20, 600}})[0], buildModel(t, batches)
 }
 
 // readDamagedPart scans the part in full and with a filter. Rows that differ from the model fail the test.
@@ -94,7 +94,7 @@ func TestFalseMetadataCausesFullScan(t *testing.T) {
 		_ = request.AddRow(0, int64(10*number), own)
 	}
 	batches := []testBatch{{row.Position{Shard: 1}, encodeRequest(request)}}
-	part := buildParts(t, batches, BuilderOptions{geometry: &geometry{2, 1 << 20, 1 << 20, false}})[0]
+	part := buildParts(t, batches, BuilderOptions{geometry: &geometry{2, 1 << 20, 1 << 20}})[0]
 	offsets := openParts(t, []testPart{part}, nil)[0].(*Part).tableOffsets
 	other, _ := buildSmallPart(t, 1)
 	otherOffsets := openParts(t, []testPart{other}, nil)[0].(*Part).tableOffsets
@@ -138,7 +138,7 @@ func TestFalseMetadataCausesFullScan(t *testing.T) {
 
 func TestContradictedBoundsAreCorrupt(t *testing.T) {
 	batches := newNumberedBatch(20)
-	part := buildParts(t, batches, BuilderOptions{geometry: &geometry{10, 1 << 20, 1 << 20, false}})[0]
+	part := buildParts(t, batches, BuilderOptions{geometry: &geometry{10, 1 << 20, 1 << 20}})[0]
 	edited, hash := rewriteIndex(t, part, func(m *metadata) { m.frames[0].maxTime-- })
 	edited.info.MetadataHash = hash
 	_, err := readDamagedPart(t, edited, buildModel(t, batches))
@@ -168,7 +168,7 @@ func TestVerifyRejectsFalseDescriptions(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(4) {
 		batches := generateBatches(rand.New(rand.NewPCG(seed, 3)), 1+3*int(seed), 40)
-		part := buildParts(f, batches, BuilderOptions{geometry: &geometry{4096, 1 << 20, 1 << 20, seed == 2}})[0]
+		part := buildParts(f, batches, BuilderOptions{geometry: &geometry{4096, 1 << 20, 1 << 20}})[0]
 		opened := openParts(f, []testPart{part}, nil)[0].(*Part)
 		blockFrame, dictionaryFrame := opened.frames[0], opened.frames[1]
 		f.Add(part.file[blockFrame.header.offset+framePrefixSize:blockFrame.header.getEnd()], part.file[blockFrame.header.getEnd():blockFrame.getEnd()],

@@ -19,7 +19,7 @@ func generateBuilderOptions(random *rand.Rand, model []modelRow) BuilderOptions 
 		options.Boundaries = append(options.Boundaries, pickElement(random, model...).Key.Time)
 	}
 	if random.IntN(4) > 0 {
-		options.geometry = &geometry{pickElement(random, 1, 7, 100), pickElement(random, 300, 1<<20), pickElement(random, 1, 3000, 1<<20), random.IntN(2) == 0}
+		options.geometry = &geometry{pickElement(random, 1, 7, 100), pickElement(random, 300, 1<<20), pickElement(random, 1, 3000, 1<<20)}
 	}
 	return options
 }
@@ -92,7 +92,7 @@ func newNumberedBatch(rowCount int) []testBatch {
 }
 
 func TestScanSkipsBlocks(t *testing.T) {
-	parts := buildParts(t, newNumberedBatch(2000), BuilderOptions{geometry: &geometry{100, 1 << 20, 1 << 20, false}})
+	parts := buildParts(t, newNumberedBatch(2000), BuilderOptions{geometry: &geometry{100, 1 << 20, 1 << 20}})
 	for _, test := range []struct {
 		query                     string
 		matchCount, maxBlockCount int
@@ -143,7 +143,7 @@ func TestFetchStopsAndRejectsAbsentKeys(t *testing.T) {
 
 func TestCacheStaysWithinBudget(t *testing.T) {
 	batches, cache := newNumberedBatch(5000), NewCache(50_000)
-	sources := openParts(t, buildParts(t, batches, BuilderOptions{geometry: &geometry{100, 1 << 20, 1 << 20, false}}), cache)
+	sources := openParts(t, buildParts(t, batches, BuilderOptions{geometry: &geometry{100, 1 << 20, 1 << 20}}), cache)
 	requireNoError(t, compareScan(t, sources, ScanRequest{Range: row.FullRange(), Limit: 1000}, buildModel(t, batches)))
 	if size := cache.GetMemorySize(); size == 0 || size > 50_000 {
 		t.Errorf("cache holds %d bytes, expected 1 to 50000", size)

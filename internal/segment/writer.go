@@ -24,7 +24,6 @@ const (
 // geometry holds the sizes at which a block or a dictionary ends.
 type geometry struct {
 	blockRows, blockSize, dictionarySize int
-	isFast                               bool
 }
 
 // chooseGeometry gives small frames to a part of few rows over a long time, of which a page reads only a few.
@@ -67,7 +66,7 @@ func (w *partWriter) writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer
 	if w.geometry = chooseGeometry(buffer); fixedGeometry != nil {
 		w.geometry = *fixedGeometry
 	}
-	w.pacer, w.encoder.Pacer, w.encoder.IsFast = pacer, pacer, w.isFast
+	w.pacer, w.encoder.Pacer = pacer, pacer
 	w.metadata.reset(pacer, [...]tokenSink{&w.tokens[wordTable], &w.tokens[traceTable]})
 	for index := range w.tokens {
 		w.tokens[index].Reset()

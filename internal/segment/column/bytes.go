@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tovana/tollway/internal/row"
@@ -14,7 +13,6 @@ import (
 // Codecs of a byte stream.
 const (
 	codecRaw = iota
-	codecS2
 	codecZstd
 )
 
@@ -33,20 +31,10 @@ var zstdDecoder, _ = zstd.NewReader(nil,
 
 // AppendBytes appends a stream that holds data, compressed if that saves at least a sixteenth.
 func (e *Encoder) AppendBytes(dst, data []byte) []byte {
-	if len(data) < minCompressedLength {
+	if len(data) < minCompressedLength || e.compressZstd(data) != nil || len(e.compressed) > len(data)-len(data)/16 {
 		return appendRawBytes(dst, data)
 	}
-	codec := byte(codecZstd)
-	if e.IsFast {
-		codec, e.compressed = codecS2, s2.Encode(resize(e.compressed, s2.MaxEncodedLen(len(data))), data)
-		e.Pacer.AddWork(len(data))
-	} else if e.compressZstd(data) != nil {
-		return appendRawBytes(dst, data)
-	}
-	if len(e.compressed) > len(data)-len(data)/16 {
-		return appendRawBytes(dst, data)
-	}
-	return row.AppendBytes(binary.AppendUvarint(append(dst, codec), uint64(len(data))), e.compressed)
+	return row.AppendBytes(binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))), e.compressed)
 }
 
 func appendRawBytes(dst, data []byte) []byte { return row.AppendBytes(append(dst, codecRaw), data) }
@@ -78,22 +66,15 @@ func (d *Decoder) ReadByteStream() []byte { return d.readByteStreamInto(nil) }
 
 // readByteStreamInto is ReadByteStream that reuses buffer if it is large enough.
 func (d *Decoder) readByteStreamInto(buffer []byte) []byte {
-	codec := d.ReadCount(codecZstd)
-	if codec == codecRaw {
+	if d.ReadCount(codecZstd) == codecRaw {
 		return append(buffer[:0], d.ReadBytes()...)
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
 	buffer = resize(buffer, size+decodeMargin)
-	data := buffer[: 0 : size+decodeMargin]
-	var err error
-	if codec == codecZstd {
-		data, err = zstdDecoder.DecodeAll(compressed, data)
-	} else if storedSize, _ := s2.DecodedLen(compressed); storedSize == size {
-		data, err = s2.Decode(data[:size], compressed)
-	}
+	data, err := zstdDecoder.DecodeAll(compressed, buffer[:0:size+decodeMargin])
 	if err != nil || len(data) != size {
 		d.fail()
 		return nil
 	}
-	return buffer[:size]
+	return append(buffer[:0], data...) // This copies nothing if DecodeAll kept the buffer.
 }

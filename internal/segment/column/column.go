@@ -81,13 +81,7 @@ func (c *Column) GetEntry(entryIndex uint32, rowTime int64, buffer *[binary.MaxV
 func (c *Column) AppendValue(dst []byte, valueIndex uint32, rowTime int64) []byte {
 	entryIndex := c.GetEntryIndex(valueIndex)
 	if c.representation < entriesNumbers {
-		data := c.getBytes(entryIndex)
-		if start := len(dst); len(data) <= 16 && cap(data) >= 16 && cap(dst)-start > 16 { // A fixed-size copy needs no call.
-			target := dst[start : start+17]
-			target[0], *(*[16]byte)(target[1:]) = byte(len(data)), [16]byte(data[:16])
-			return dst[:start+1+len(data)]
-		}
-		return row.AppendBytes(dst, data)
+		return row.AppendBytes(dst, c.getBytes(entryIndex))
 	}
 	start := len(dst)
 	dst = c.appendNumber(append(dst, 0), entryIndex, rowTime)

@@ -51,11 +51,11 @@ func FuzzColumn(f *testing.F) {
 	}
 	for kind := range row.KindMap + 1 {
 		for _, input := range [][]byte{text, fixed[:len(fixed)-1], []byte("a,,a\x00,a"), bytes.Repeat([]byte("\x05,"), 40)[:79]} {
-			f.Add(input, uint8(kind), kind%2 == 0)
+			f.Add(input, uint8(kind))
 		}
 	}
 	encoder := Encoder{Pacer: new(pacing.Pacer)}
-	f.Fuzz(func(t *testing.T, input []byte, kindNumber uint8, isFast bool) {
+	f.Fuzz(func(t *testing.T, input []byte, kindNumber uint8) {
 		kind, values := row.Kind(kindNumber)%(row.KindMap+1), bytes.Split(input, []byte(","))
 		if c := Decode(input, kind, 100); c != nil {
 			for valueIndex := range uint32(100) {
@@ -67,7 +67,6 @@ func FuzzColumn(f *testing.F) {
 		for _, value := range values {
 			spans, start = append(spans, Span{Start: start, End: start + uint32(len(value))}), start+uint32(len(value))+1
 		}
-		encoder.IsFast = isFast
 		encoded, _ := encoder.AppendColumn(nil, kind, input, spans, []int64{-5})
 		c := Decode(encoded, kind, len(values))
 		for valueIndex, value := range values {

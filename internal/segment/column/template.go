@@ -82,7 +82,7 @@ type templateEncoder struct {
 // splitEntries splits the zero-terminated entries of c, whose data has chunkMargin spare bytes. It reports whether
 // they have enough numbers to gain by it.
 func (e *Encoder) splitEntries(c *Column) bool {
-	if e.IsFast || c.EntryCount < minTemplatedEntries || bytes.IndexByte(c.data, variableMarker) >= 0 {
+	if c.EntryCount < minTemplatedEntries || bytes.IndexByte(c.data, variableMarker) >= 0 {
 		return false
 	}
 	t := &e.splitter

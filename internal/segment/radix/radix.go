@@ -53,8 +53,3 @@ func (s *Sorter) Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) 
 	}
 	return words
 }
-
-// Sort is Sorter.Sort with new memory.
-func Sort(words []uint64, lowBit, highBit int, pacer *pacing.Pacer) []uint64 {
-	return new(Sorter).Sort(words, lowBit, highBit, pacer)
-}
