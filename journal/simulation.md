@@ -83,9 +83,9 @@ match almost none of a run's 500 rows.
 | --- | --- | --- |
 | A crash during or just after a disk probe left the 256 KiB `journals/probe` for good. | 6 of 100 seeds | Fixed: `journal.Open` deletes it. |
 | A node with a new and full disk exited, because it could not write `identity.json`. | 2 of 600 | Fixed: it retries. |
-| A start on a disk that cannot be written looks like an old disk, and can cause a false gap. | 8 of 20,000 | Open. |
+| A start on a disk that cannot be written looks like an old disk, and can cause a false gap. | 8 of 20,000 | A start is counted by a rename, and the node joins only after that succeeds. |
 
-In the open bug, `RecordStart` fails and the node joins anyway. The manifest then has fewer starts than incarnations, so
+In the false gap, `RecordStart` failed and the node joined anyway. The manifest then has fewer starts than incarnations, so
 `advanceTo` discards its history, and the node reports `MayBeTruncated` for each unsealed shard whose file it never
 created. If a second replica reports the same, the seal records a gap, and queries answer 503 until `accept-gap`. In
 seven seeds the second replica had an old or empty disk. In seed 17595 no disk was damaged: two were full.
@@ -96,6 +96,8 @@ seven seeds the second replica had an old or empty disk. In seed 17595 no disk w
 | Count the current start in memory | Fixes only a single unrecorded start, as in seed 18890. |
 | Record a start by renaming a file | Needs no data block, but can still fail. |
 | Mark the incarnation as unrecorded in the catalog; it acknowledges nothing until an edit clears the mark | Complete, but changes the join, the manifest and the seal. |
+
+The fix combines the first and the third: every incarnation then has a counted start, and a full node can still join.
 
 Two more limits came from reading the code while writing the fault model:
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -25,24 +26,16 @@ const (
 type manifest struct {
 	// Every incarnation from first to last used this disk. Both are 0 if none is known.
 	first, last catalog.Incarnation
-	// startCount counts the calls of RecordStart since last was recorded.
+	// startCount is the number of calls of RecordStart up to the start of last.
 	startCount uint64
 	// shards lists the files that were created and not deleted, in ascending order.
 	shards []row.ShardID
 }
 
-// RecordStart must be called just before a process asks the catalog for its incarnation. If the process is killed before
-// Open, the next one then knows that the skipped incarnation wrote nothing, and does not suspect an old disk.
-func RecordStart(fileSystem vfs.FS) error {
-	stored, err := readManifest(fileSystem)
-	if err != nil {
-		return err
-	}
-	stored.startCount++
-	return vfs.WriteFileAtomically(fileSystem, manifestName, stored.encode())
-}
+// lostManifest explains no start, and so proves nothing about earlier incarnations.
+var lostManifest = manifest{startCount: math.MaxUint64}
 
-// readManifest returns an empty manifest, which proves nothing, if the file is absent or damaged.
+// readManifest returns lostManifest if the file is absent or damaged.
 func readManifest(fileSystem vfs.FS) (manifest, error) {
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return manifest{}, err
@@ -57,7 +50,7 @@ func readManifest(fileSystem vfs.FS) (manifest, error) {
 func decodeManifest(data []byte) (manifest, error) {
 	end := len(data) - 4
 	if end < 8 || string(data[:4]) != manifestMagic || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
-		return manifest{}, nil
+		return lostManifest, nil
 	}
 	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
 		return manifest{}, fmt.Errorf("%s has %w %d", manifestName, errUnsupportedVersion, version)
@@ -71,7 +64,7 @@ func decodeManifest(data []byte) (manifest, error) {
 		m.shards = append(m.shards, row.ShardID(reader.ReadUvarint()))
 	}
 	if reader.Failed {
-		return manifest{}, nil
+		return lostManifest, nil
 	}
 	return m, nil
 }
@@ -88,11 +81,11 @@ func (m manifest) encode() []byte {
 }
 
 // advanceTo returns the manifest of a new incarnation. Incarnations that no recorded start explains used another disk.
-func (m manifest) advanceTo(incarnation catalog.Incarnation) manifest {
-	if incarnation <= m.last || uint64(incarnation-m.last) > max(m.startCount, 1) {
+func (m manifest) advanceTo(incarnation catalog.Incarnation, startCount uint64) manifest {
+	if incarnation <= m.last || uint64(incarnation-m.last) > max(startCount-min(startCount, m.startCount), 1) {
 		m.first = incarnation
 	}
-	m.first, m.last, m.startCount = max(m.first, 1), incarnation, 0
+	m.first, m.last, m.startCount = max(m.first, 1), incarnation, startCount
 	return m
 }
 

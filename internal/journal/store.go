@@ -77,6 +77,10 @@ type Store struct {
 // Open recovers the node's journal files and starts serving its replicas.
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	startCount, err := readStartCount(config.FS)
+	if err != nil {
+		return nil, err
+	}
 	stored, err := readManifest(config.FS)
 	if err != nil {
 		return nil, fmt.Errorf("open journals: %w", err)
@@ -90,7 +94,7 @@ func Open(config Config) (*Store, error) {
 		Config: config,
 		client: NewClient(config.Endpoint, config.Catalog),
 		manifest: manifestWriter{
-			fs: config.FS, initial: stored.advanceTo(config.Self.Incarnation), writeLock: newIOLock(), isDurable: map[row.ShardID]bool{},
+			fs: config.FS, initial: stored.advanceTo(config.Self.Incarnation, startCount), writeLock: newIOLock(), isDurable: map[row.ShardID]bool{},
 		},
 		syncSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "tollway_journal_sync_seconds", Help: "Time to write and sync one group of journal records.",

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	identityFile       = "identity.json"
-	identityVersion    = 1
-	identityRetryDelay = time.Second
+	identityFile    = "identity.json"
+	identityVersion = 1
+	diskRetryDelay  = time.Second
 )
 
 // identity names the owner of a data directory. File IDs mean nothing in another cluster or on another node, whose
@@ -51,12 +51,18 @@ func (n *node) storeIdentity(ctx context.Context, clusterID string, id row.NodeI
 	if err != nil {
 		return err
 	}
+	return n.waitForDisk(ctx, func() error { return vfs.WriteFileAtomically(n.FS, identityFile, append(content, '\n')) })
+}
+
+// waitForDisk repeats write until it succeeds or ctx ends.
+func (n *node) waitForDisk(ctx context.Context, write func() error) error {
 	for {
-		if err = vfs.WriteFileAtomically(n.FS, identityFile, append(content, '\n')); err == nil {
+		err := write()
+		if err == nil {
 			return nil
 		}
-		n.Logger.Error("cannot write the identity file; the node waits for its disk", "error", err)
-		if !schedule.Sleep(ctx, identityRetryDelay) {
+		n.Logger.Error("cannot write to the data directory; the node waits for its disk", "error", err)
+		if !schedule.Sleep(ctx, diskRetryDelay) {
 			return err
 		}
 	}

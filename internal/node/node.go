@@ -110,8 +110,8 @@ func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
 			return self, err
 		}
 	}
-	if err := journal.RecordStart(n.FS); err != nil { // A node with a full disk still serves what it has.
-		n.Logger.Warn("cannot record this start; a crash during the join will look like an old disk", "error", err)
+	if err := n.waitForDisk(ctx, func() error { return journal.RecordStart(n.FS) }); err != nil {
+		return self, err
 	}
 	self, err = n.member.Join(ctx, catalog.Join{
 		ID: id, PeerAddress: n.PeerAddress, HTTPAddress: n.HTTPAddress, FailureDomain: n.FailureDomain,

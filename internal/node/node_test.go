@@ -26,7 +26,7 @@ func TestStartIsDurableBeforeJoin(t *testing.T) {
 		files := memfs.New()
 		readErr := errors.New("the node proposed no join")
 		checkDisk := sync.OnceFunc(func() {
-			_, readErr = vfs.ReadFile(files.Clone().Crash(nil), "journals/manifest")
+			_, readErr = vfs.ReadFile(files.Clone().Crash(nil), "starts/1")
 			cancel()
 		})
 		err := serveAlone(ctx, files, func(_ rpc.Stage, method string) error {

@@ -207,3 +207,26 @@ func TestVerifyTurnsALostPartIntoARecordedGap(t *testing.T) {
 		h.expectQuery(client.Query{Start: h.getCatalog().Gaps[0].End}, getSequence(40, 50))
 	})
 }
+
+func TestRestartsOnFullDisksRecordNoGap(t *testing.T) {
+	runScenario(t, newOptions(3), func(h *harness) {
+		h.appendNumbers(0, 0, 10)
+		for range 3 {
+			for _, node := range h.Nodes {
+				node.Crash()
+			}
+			for index, node := range h.Nodes {
+				node.Disk.SetHook(func(op memfs.Op, name string) error {
+					if index > 0 && op == memfs.OpWrite && strings.HasPrefix(name, "journals") {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				node.Start()
+			}
+			time.Sleep(10 * time.Second)
+		}
+		h.restartAll()
+		h.waitHealed(10)
+	})
+}
