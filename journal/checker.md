@@ -21,6 +21,7 @@ never depends on a clock, and doubt always favours the server. Each row of the t
 | Only matching rows | Filter, groups and range | `outside_query` |
 | Rows are kept as sent | A 64-bit hash of all fields that the API names, with types; keyed rows have node 0 | `altered_row` |
 | A row's key and further fields are fixed | A 16-bit fingerprint per row, set when it is first returned | `unstable_row` |
+| A count equals the rows that paging returns | The pages are tallied by bucket and value, other runs' rows too, and compared with a count on the first cursor. Its seeded bugs are in `count_test.go` | `wrong_count` |
 | Gone only past retention | Only a continuation whose unread range starts below now − retention + skew | `unjustified_gone` |
 | Incomplete only on request, with gaps, and on all later pages | Envelope of each page | `unjustified_incomplete` |
 | Intake and continuations are not refused | No 429 on them; no more rejected rows than are past retention | `unjustified_refusal` |
@@ -33,7 +34,8 @@ never depends on a clock, and doubt always favours the server. Each row of the t
 - Rows that share the last timestamp of an abandoned query: the next page could have held them.
 - Rows concurrent with the first page may be present or absent, individually.
 - A range that starts below the floor justifies Gone even if it had no rows there. The audit starts at the oldest row.
-- Whether a reported gap was necessary, `coverage`, `stats` and counts.
+- Whether a reported gap was necessary, `coverage` and `stats`.
+- Counts without a cursor, or with gaps.
 - A changed key escapes the fingerprint once in 65,535 times.
 
 ## State
@@ -62,6 +64,30 @@ Repeats need no set per query: a row's time is checked, and order is strict, so 
 
 The guess was that rebuilding rows would dominate. It was a tenth; the tree's cache misses and the second pass were most
 of the rest. Finding required rows was 3%.
+
+Caching the expected resource's hash by service and host gains 7%. Means on the shared VM could not show it (4.8 to 5.7 ms
+before, 4.2 to 5.3 after); the minimum of 12 short runs, in three alternating rounds, did: 3.05, 3.51 and 2.86 ms before,
+2.83, 3.29 and 2.65 after. So about half of the cost above was contention. Most of the rest is jx's tokenizer.
+
+## Several workers
+
+| Option | Result |
+| --- | --- |
+| One schedule, of which each worker sends every Nth request | Any worker could check any row's time, but each must replay and store the whole schedule, a closed loop has none, and each audit reads all rows. Not built |
+| A seed and a run per worker, derived from the common seed and start time (chosen) | The checker's state is unchanged. A row's content does not depend on its time, so another worker's row is rebuilt from its ID with no state. A worker's IDs are one range, which its audit filters by |
+
+With N workers, a page is checked for missing rows among 1/N of its rows. A fault that drops whole sources is still found
+at once; one that drops a single row from a single page is found 1/N as often.
+
+Reports could hold every latency and merge exactly, but 14,000 appends per second make that 50 million values per hour.
+HdrHistograms with three digits make a worker's report 44 kB for 15 s. A single process still computes exact percentiles.
+
+## Slow readers
+
+A page of 850 kB outlasts any short run at 4 kB/s, so no page would ever be checked; the readers therefore finish their
+pages at full speed after the load. Linux sizes a send buffer by the segment size, which is 64 KiB on loopback, so the
+readers set `TCP_MAXSEG` as well as `SO_RCVBUF`. With 500 readers, 13 responses were aborted by a node's response budget,
+which shows that its writes did block.
 
 ## Cost of generating
 

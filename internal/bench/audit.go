@@ -32,6 +32,9 @@ func (r *runner) runAudit(ctx context.Context) *AuditReport {
 	for index := range len(bounds) - 1 {
 		query := workload.NewFullQuery()
 		query.Start, query.End, query.Descending = bounds[index], bounds[index+1], index%2 == 1
+		if r.options.WorkerCount > 1 {
+			query.Filter = r.generator.GetOwnRowsFilter() // The other workers audit the rest.
+		}
 		group.Go(func() error { return r.auditSlice(ctx, uint64(index), query, &rowCount) })
 	}
 	report := new(AuditReport)
@@ -68,7 +71,9 @@ func (r *runner) auditSlice(ctx context.Context, number uint64, query workload.Q
 			return nil
 		}
 		p := r.newPager(r.newRandom(streamAudit, number), query)
+		p.count = r.drawCount(r.newRandom(streamCount, 2*number+1))
 		err := p.readToEnd(ctx)
+		p.checkCount(ctx)
 		if !errors.Is(err, errGone) || restartCount == maxRestartCount {
 			rowCount.Add(int64(p.rowCount))
 			return err

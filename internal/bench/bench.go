@@ -23,10 +23,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if report == nil {
 		return err
 	}
-	if options.Format == "json" {
-		return cmp.Or(report.WriteJSON(output), report.GetError(), err)
-	}
-	return cmp.Or(report.WriteText(output, options.Intervals), report.GetError(), err)
+	return cmp.Or(report.write(output, &options), report.GetError(), err)
 }
 
 // Measure performs a run. Its error is about the options or ctx; the cluster's faults are in the report.
@@ -35,19 +32,26 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 	if err := options.checkValues(); err != nil {
 		return nil, err
 	}
+	options.Seed = options.getSeed()
 	r := newRunner(options)
 	defer r.client.closeConnections()
-	report := &Report{Seed: r.options.Seed, Mix: options.Mix, NodeCount: len(options.Addresses), FloodStartSeconds: options.FloodStart.Seconds()}
+	report := &Report{
+		Seed: options.Seed, Mix: options.Mix, NodeCount: len(options.Addresses), FloodStartSeconds: options.FloodStart.Seconds(),
+		WorkerCount: options.WorkerCount, WorkerIndexes: []int{options.WorkerIndex}, StartTime: options.StartTime,
+	}
 
 	r.beginPhase(PhaseBackfill)
 	r.runBackfill(ctx)
 	report.BackfilledRowCount = r.acknowledgedRowCount.Swap(0)
 
 	r.beginPhase(PhaseLoad)
+	if err := r.waitForStart(ctx); err != nil {
+		return nil, err
+	}
 	stopSampling := r.startSampling(ctx)
 	finishSlowReaders := r.startSlowReaders(ctx)
 	r.runLoad(ctx)
-	report.LoadSeconds = min(time.Since(r.phaseStart), options.Duration).Seconds()
+	report.LoadSeconds = min(max(0, time.Since(r.phaseStart)), options.Duration).Seconds()
 	report.AcknowledgedRowCount = r.acknowledgedRowCount.Load()
 	report.ServerSamples = stopSampling()
 	finishSlowReaders()
@@ -65,6 +69,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 
 // runner is the state of one run.
 type runner struct {
+	// options describes this worker's share of the load.
 	options   Options
 	generator *workload.Generator
 	checker   *history.Checker
@@ -83,13 +88,10 @@ type runner struct {
 }
 
 func newRunner(options Options) *runner {
-	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1<<32))
-	generator := workload.New(workload.Config{
-		Seed: options.Seed, Run: 1 + rand.Uint32N(workload.MaxRun), Mix: options.Mix, GroupCount: options.GroupCount,
-		IsSingleGroup: options.SingleGroup, MinRequestRows: options.MinRequestRows, MaxRequestRows: options.MaxRequestRows,
-		MaxLateness: min(72*time.Hour, options.Retention/2),
-	})
-	checker := history.NewChecker(history.Config{Generator: generator, Retention: options.Retention, ClockSkew: options.ClockSkew})
+	generators := options.newGenerators()
+	generator := generators[options.WorkerIndex]
+	checker := history.NewChecker(history.Config{Generator: generator, Peers: generators, Retention: options.Retention, ClockSkew: options.ClockSkew})
+	options = options.getWorkerOptions()
 	return &runner{
 		options: options, generator: generator, checker: checker, client: newClient(&options, checker), recorder: newRecorder(),
 		checkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
@@ -112,6 +114,7 @@ const (
 	streamAudit
 	streamFlood
 	streamSlowReader
+	streamCount
 )
 
 func (r *runner) newRandom(stream, number uint64) *rand.Rand {

@@ -32,18 +32,23 @@ type sampler struct {
 	lastCPUSeconds map[int]float64
 }
 
-// startSampling takes a sample, moves the start of the phase after it, and takes more until stop is called.
+// startSampling takes samples until stop is called. Without Options.StartTime, it moves the start of the phase
+// after the first.
 func (r *runner) startSampling(ctx context.Context) (stop func() []ServerSample) {
 	if r.options.MetricsInterval <= 0 {
 		return func() []ServerSample { return nil }
 	}
 	s := &sampler{runner: r, lastCPUSeconds: map[int]float64{}}
-	s.takeSample(ctx)
-	s.samples[0].Seconds, r.phaseStart = 0, time.Now()
+	next := r.phaseStart
+	if r.options.StartTime.IsZero() {
+		s.takeSample(ctx)
+		s.samples[0].Seconds, r.phaseStart = 0, time.Now()
+		next = r.phaseStart.Add(r.options.MetricsInterval)
+	}
 	sleepContext, cancel := context.WithCancel(ctx)
 	var loop sync.WaitGroup
 	loop.Go(func() {
-		for next := r.phaseStart.Add(r.options.MetricsInterval); sleepUntil(sleepContext, next); next = next.Add(r.options.MetricsInterval) {
+		for ; sleepUntil(sleepContext, next); next = next.Add(r.options.MetricsInterval) {
 			s.takeSample(ctx)
 		}
 	})

@@ -58,12 +58,17 @@ type Options struct {
 	PauseScale       float64 `default:"1" help:"Multiplier of the pauses between pages."`
 	IncompleteShare  float64 `default:"0.1" help:"Share of queries with allow_incomplete."`
 	RepeatShare      float64 `default:"0.05" help:"Share of cursors and of keyed appends that are sent again after they succeeded."`
+	CountShare       float64 `default:"0.25" help:"Share of the queries paged to their end whose first cursor is then counted."`
 	AbandonedCursors int     `help:"Extra cursors to open during the load and abandon. Up to 100 are resumed after it."`
 
 	SlowReaders  int           `help:"Extra connections that request pages and read them at --slow-read-rate."`
 	SlowReadRate int           `default:"4096" help:"Bytes per second that a slow reader reads."`
 	ScanFlood    float64       `placeholder:"RATE" help:"Extra substring and regex scans per second, over all groups."`
 	FloodStart   time.Duration `help:"Time into the load at which slow readers and the scan flood start. The report shows the periods before and after it apart."`
+
+	WorkerCount int       `default:"1" help:"Number of processes that share the load. Give all of them the same options, apart from --worker-index."`
+	WorkerIndex int       `help:"Index of this process among them, from 0."`
+	StartTime   time.Time `placeholder:"RFC3339" help:"Time at which the load starts, after the backfill. Workers require it."`
 
 	Timeout      time.Duration `default:"30s" help:"Timeout of one HTTP request."`
 	MaxAttempts  int           `default:"8" help:"Attempts of a continuation or a keyed append."`
@@ -94,7 +99,7 @@ func NewOptions(addresses ...string) Options {
 	return options
 }
 
-// getRates returns the rates of rows and of new queries, per second.
+// getRates returns this worker's rates of rows and of new queries, per second.
 func (o *Options) getRates() (rowRate, queryRate float64) {
 	scale := o.Scale
 	if scale == 0 {
@@ -108,7 +113,8 @@ func (o *Options) getRates() (rowRate, queryRate float64) {
 		queryRate = *o.QueriesPerSecond
 	}
 	rowFactor, queryFactor := o.Mix.GetRateFactors()
-	return rowRate * rowFactor, queryRate * queryFactor
+	workerCount := float64(max(1, o.WorkerCount))
+	return rowRate * rowFactor / workerCount, queryRate * queryFactor / workerCount
 }
 
 func (o *Options) checkValues() error {
@@ -120,6 +126,9 @@ func (o *Options) checkValues() error {
 	}
 	if o.Encoding == workload.EncodingGRPC && len(o.GRPCAddresses) != len(o.Addresses) {
 		problems = append(problems, fmt.Errorf("--encoding=grpc needs %d --grpc-addresses, one per node, but has %d", len(o.Addresses), len(o.GRPCAddresses)))
+	}
+	if o.ClosedLoop > 0 && o.ClosedLoop < o.WorkerCount {
+		problems = append(problems, fmt.Errorf("--closed-loop is %d, expected a connection for each of %d workers", o.ClosedLoop, o.WorkerCount))
 	}
 	const century = 100 * 365 * 24 * time.Hour
 	return errors.Join(append(problems,
@@ -142,6 +151,10 @@ func (o *Options) checkValues() error {
 		checkRange("--slow-read-rate", o.SlowReadRate, 1, maxRate),
 		checkRange("--scan-flood", o.ScanFlood, 0, maxRate),
 		checkRange("--flood-start", o.FloodStart, 0, o.Duration),
+		checkRange("--count-share", o.CountShare, 0, 1),
+		checkRange("--worker-count", o.WorkerCount, 1, maxWorkerCount),
+		checkRange("--worker-index", o.WorkerIndex, 0, max(0, o.WorkerCount-1)),
+		o.checkStartTime(),
 		checkRange("--timeout", o.Timeout, time.Millisecond, century),
 		checkRange("--max-attempts", o.MaxAttempts, 1, 1_000_000),
 	)...)

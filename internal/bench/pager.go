@@ -36,6 +36,8 @@ type pager struct {
 	rowCount   int
 	// repeatable is the latest continuation, if it was drawn to be sent again.
 	repeatable *continuation
+	// count is nil unless the query was drawn to be counted.
+	count *plannedCount
 }
 
 // continuation is a request with a cursor, and its first answer.
@@ -93,6 +95,9 @@ func (p *pager) advance(ctx context.Context, limit int) (*history.Page, exchange
 	var repeatable *continuation
 	if p.cursor == "" {
 		p.history = p.checker.BeginQuery(&p.query, p.allowIncomplete)
+		if p.count != nil {
+			p.history.BeginTally(p.count.Breakdown)
+		}
 	} else if p.random.Float64() < p.options.RepeatShare {
 		repeatable = &continuation{history: p.history.Clone(), cursor: p.cursor, limit: limit}
 	}
@@ -104,6 +109,9 @@ func (p *pager) advance(ctx context.Context, limit int) (*history.Page, exchange
 	}
 	p.cursor, p.isFinished = page.NextCursor, page.NextCursor == ""
 	p.rowCount += page.RowCount
+	if p.count != nil && p.count.cursor == "" {
+		p.count.cursor = p.cursor
+	}
 	if repeatable != nil {
 		repeatable.page, p.repeatable = page, repeatable
 	}

@@ -18,6 +18,8 @@ const (
 func (r *runner) runQuery(ctx context.Context, number uint64, scheduled, loadEnd time.Time) {
 	p := r.newPager(r.newRandom(streamQuery, number), r.generator.GetQuery(number, scheduled, r.checker))
 	p.allowIncomplete = p.random.Float64() < r.options.IncompleteShare
+	p.count = r.drawCount(r.newRandom(streamCount, 2*number))
+	defer p.checkCount(ctx)
 	class, nextClass := getPageClasses(p.query.Class)
 	r.waitForSchedule(ctx, scheduled)
 	for pageCount := 1; ctx.Err() == nil && p.fetchPage(ctx, class, scheduled) == nil; pageCount++ {

@@ -30,6 +30,7 @@ const (
 	ClassExportFirstPage    Class = "export_first_page"
 	ClassExportContinuation Class = "export_continuation"
 	ClassRepeatedCursor     Class = "repeated_cursor"
+	ClassCount              Class = "count"
 	ClassAbandonedCursor    Class = "abandoned_cursor"
 	ClassSlowReader         Class = "slow_reader"
 	ClassScanFlood          Class = "scan_flood"
@@ -42,7 +43,7 @@ const (
 // classOrder is the order of the text report.
 var classOrder = []Class{
 	ClassAppend, ClassAppendRetry, ClassFirstPage, ClassContinuation, ClassLookupHour, ClassLookupDay, ClassLookupAll,
-	ClassScan, ClassScanProgress, ClassExportFirstPage, ClassExportContinuation, ClassRepeatedCursor,
+	ClassScan, ClassScanProgress, ClassExportFirstPage, ClassExportContinuation, ClassRepeatedCursor, ClassCount,
 	ClassAbandonedCursor, ClassSlowReader, ClassScanFlood, ClassSendLag, ClassBackfill, ClassResumedCursor, ClassAudit,
 }
 
@@ -132,7 +133,7 @@ func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Val
 
 // getClassReports must be called after all operations have ended, like getFailures.
 func (r *runner) getClassReports() map[Class]ClassReport {
-	reports := map[Class]ClassReport{}
+	reports, hasHistograms := map[Class]ClassReport{}, r.options.Format == "json"
 	for class, c := range r.recorder.classes {
 		if len(c.periods) == 0 {
 			continue
@@ -144,12 +145,12 @@ func (r *runner) getClassReports() map[Class]ClassReport {
 			getOrCreate(byInterval, period.intervalIndex).addObservations(observed)
 			byFlood[period.isFlooded].addObservations(observed)
 		}
-		report := ClassReport{Statistics: total.getStatistics()}
+		report := ClassReport{Statistics: total.getStatistics(hasHistograms)}
 		for _, index := range slices.Sorted(maps.Keys(byInterval)) {
-			report.addInterval(Interval{index * int(intervalLength/time.Second), byInterval[index].getStatistics()})
+			report.addInterval(Interval{index * int(intervalLength/time.Second), byInterval[index].getStatistics(hasHistograms)})
 		}
 		if r.options.FloodStart > 0 && slices.Contains(floodComparedClasses, class) {
-			report.Quiet, report.Flooded = new(byFlood[false].getStatistics()), new(byFlood[true].getStatistics())
+			report.Quiet, report.Flooded = new(byFlood[false].getStatistics(hasHistograms)), new(byFlood[true].getStatistics(hasHistograms))
 		}
 		reports[class] = report
 	}
@@ -163,7 +164,7 @@ func (r *recorder) getFailures() (failures []Failure) {
 	return failures
 }
 
-func (o *observations) getStatistics() Statistics {
+func (o *observations) getStatistics(hasHistogram bool) Statistics {
 	slices.Sort(o.latencies)
 	getPercentile := func(percent int) float64 { // by nearest rank
 		if len(o.latencies) == 0 {
@@ -171,5 +172,9 @@ func (o *observations) getStatistics() Statistics {
 		}
 		return math.Round(float64(o.latencies[(len(o.latencies)*percent+99)/100-1])*1000) / 1000
 	}
-	return Statistics{o.Counts, getPercentile(50), getPercentile(99), getPercentile(100)}
+	statistics := Statistics{Counts: o.Counts, P50Milliseconds: getPercentile(50), P99Milliseconds: getPercentile(99), MaxMilliseconds: getPercentile(100)}
+	if hasHistogram {
+		statistics.Histogram = encodeLatencies(o.latencies)
+	}
+	return statistics
 }

@@ -116,7 +116,7 @@ type predicate func(row object) bool
 
 var (
 	tokenPattern      = regexp.MustCompile(`[()]|(?:"[^"]*"|[^\s()"])+`)
-	comparisonPattern = regexp.MustCompile(`^([\w.]+)(=~|!=|>=|[=:>])(.+)$`)
+	comparisonPattern = regexp.MustCompile(`^([\w.]+)(=~|!=|>=|[=:><])(.+)$`)
 )
 
 // parseFilter supports the part of the query language that the workload uses.
@@ -175,6 +175,8 @@ func parseComparison(token string) predicate {
 			return (valueText == text) == (operator == "=")
 		case operator == ">":
 			return isNumber && valueNumber > number
+		case operator == "<":
+			return isNumber && valueNumber < number
 		case operator == ">=":
 			return isNumber && valueNumber >= number
 		case pattern != nil:

@@ -53,6 +53,7 @@ type referenceCursor struct {
 	request    queryRequest
 	generation int
 	rows       []*storedRow // not yet returned
+	allRows    []*storedRow
 }
 
 // referencePage is a response before it is encoded. Seeded bugs edit it.
@@ -75,10 +76,12 @@ type referenceServer struct {
 	// getDelay returns the extra latency of a request to host.
 	getDelay func(host string) time.Duration
 	// ignoresKeys and the hooks after it seed bugs.
-	ignoresKeys bool
-	editAppend  func(rows []object) (kept []object, rejectedCount int)
-	isHidden    func(row *storedRow, generation int) bool
-	editPage    func(*referencePage)
+	ignoresKeys       bool
+	editAppend        func(rows []object) (kept []object, rejectedCount int)
+	isHidden          func(row *storedRow, generation int) bool
+	editPage          func(*referencePage)
+	editCountedCursor func(*referenceCursor)
+	editCount         func(*referenceCount)
 
 	mutex       sync.Mutex
 	random      *rand.Rand
@@ -121,6 +124,8 @@ func (s *referenceServer) RoundTrip(request *http.Request) (*http.Response, erro
 		fmt.Fprintf(recorder, "# HELP a b\nprocess_cpu_seconds_total %g\ntollway_journal_bytes{kind=\"a b\"} 1e3\ntollway_journal_bytes{kind=\"c\"} 24\n", time.Since(s.start).Seconds())
 	case request.URL.Path == "/api/v1/query":
 		err = s.serveQuery(recorder, body)
+	case request.URL.Path == "/api/v1/count":
+		err = s.serveCount(recorder, body)
 	default:
 		err = s.serveAppend(recorder, request, body)
 		isResponseLost = isResponseLost || s.losesAcknowledgements
@@ -205,6 +210,7 @@ func (s *referenceServer) openCursor(request queryRequest) *referenceCursor {
 	if request.Order == "desc" {
 		slices.Reverse(cursor.rows)
 	}
+	cursor.allRows = cursor.rows
 	return cursor
 }
 
@@ -225,7 +231,7 @@ func (s *referenceServer) serveQuery(w http.ResponseWriter, body []byte) error {
 	}
 	page.rows = slices.Clone(rows[:min(rowCount, len(rows))])
 	if len(rows) >= rowCount {
-		page.next = &referenceCursor{request: page.cursor.request, generation: page.cursor.generation, rows: rows[rowCount:]}
+		page.next = &referenceCursor{request: page.cursor.request, generation: page.cursor.generation, rows: rows[rowCount:], allRows: page.cursor.allRows}
 	}
 	if len(rows) > 0 && min(rows[0].time, rows[len(rows)-1].time) < s.getRetentionFloor() {
 		page.status = http.StatusGone

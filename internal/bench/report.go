@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tovana/tollway/internal/history"
 	"github.com/tovana/tollway/internal/workload"
@@ -16,6 +17,11 @@ type Report struct {
 	Mix                workload.Mix `json:"mix"`
 	NodeCount          int          `json:"node_count"`
 	BackfilledRowCount int64        `json:"backfilled_row_count"`
+
+	// WorkerIndexes lists the workers, of WorkerCount, whose operations the report covers.
+	WorkerIndexes []int     `json:"worker_indexes"`
+	WorkerCount   int       `json:"worker_count"`
+	StartTime     time.Time `json:"start_time,omitzero"`
 
 	// The figures from here to ServerSamples cover the load phase.
 	LoadSeconds          float64 `json:"load_seconds"`
@@ -61,6 +67,8 @@ type Statistics struct {
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
 	MaxMilliseconds float64 `json:"max_ms"`
+	// Histogram holds the latencies in microseconds, as a compressed HdrHistogram V2. Only the JSON format has it.
+	Histogram string `json:"histogram,omitempty"`
 }
 
 // Interval describes the operations that were scheduled in the 10 s from StartSecond of their phase.
@@ -100,7 +108,7 @@ func (r *Report) deriveRates() {
 	if r.LoadSeconds > 0 {
 		r.RowsPerSecond = float64(r.AcknowledgedRowCount) / r.LoadSeconds
 	}
-	if len(r.ServerSamples) > 0 && r.AcknowledgedRowCount > 0 {
+	if len(r.ServerSamples) > 0 && r.AcknowledgedRowCount > 0 && len(r.WorkerIndexes) == r.WorkerCount {
 		r.ServerCPUMicrosecondsPerRow = r.ServerSamples[len(r.ServerSamples)-1].CPUSeconds * 1e6 / float64(r.AcknowledgedRowCount)
 	}
 }
@@ -115,10 +123,17 @@ func (r *Report) GetError() error {
 	if r.Audit != nil && r.Audit.Error != "" {
 		problems = append(problems, fmt.Errorf("the audit did not finish: %s", r.Audit.Error))
 	}
-	if failedCount := r.Classes[ClassAppend].FailedCount + r.Classes[ClassBackfill].FailedCount; failedCount > 0 && r.AcknowledgedRowCount+r.BackfilledRowCount == 0 {
+	if failedCount := r.Classes[ClassAppend].FailedCount + r.Classes[ClassBackfill].FailedCount; failedCount > 0 && len(r.Failures) > 0 && r.AcknowledgedRowCount+r.BackfilledRowCount == 0 {
 		problems = append(problems, fmt.Errorf("all %d appends failed; the first failure is %s", failedCount, r.Failures[0].Message))
 	}
 	return errors.Join(problems...)
+}
+
+func (r *Report) write(output io.Writer, options *Options) error {
+	if options.Format == "json" {
+		return r.WriteJSON(output)
+	}
+	return r.WriteText(output, options.Intervals)
 }
 
 // WriteJSON writes the whole report as one JSON object.

@@ -15,6 +15,9 @@ const (
 // each class and about ten server samples.
 func (r *Report) WriteText(output io.Writer, includeIntervals bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if r.WorkerCount > 1 {
+		fmt.Fprintf(table, "Workers: %v of %d; %d rows of other workers checked\n", r.WorkerIndexes, r.WorkerCount, r.Checks.PeerRowCount)
+	}
 	fmt.Fprintf(table, "Load: mix %s, seed %d, %d nodes, %.0f s; %d rows acknowledged (%.0f/s) after %d backfilled\n\n",
 		r.Mix, r.Seed, r.NodeCount, r.LoadSeconds, r.AcknowledgedRowCount, r.RowsPerSecond, r.BackfilledRowCount)
 	fmt.Fprintf(table, "class\t%s\tworst 10 s: p50\tp99\tmax\tfrom\n", statisticsHeader)

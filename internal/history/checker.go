@@ -29,6 +29,7 @@ const (
 	KindAlteredRow            Kind = "altered_row"
 	KindUnstableRow           Kind = "unstable_row"
 	KindUnstableCursor        Kind = "unstable_cursor"
+	KindWrongCount            Kind = "wrong_count"
 	KindChangedGeneration     Kind = "changed_generation"
 	KindUnjustifiedGone       Kind = "unjustified_gone"
 	KindUnjustifiedIncomplete Kind = "unjustified_incomplete"
@@ -57,6 +58,8 @@ type Summary struct {
 	RowCount int64 `json:"row_count"`
 	// RequiredRowCount counts the times that a row had to be in a page.
 	RequiredRowCount int64 `json:"required_row_count"`
+	// PeerRowCount counts returned rows of Config.Peers. Their order, content, filter and repeats are checked.
+	PeerRowCount int64 `json:"peer_row_count"`
 	// ForeignRowCount counts returned rows of other runs. Only their order and time range are checked.
 	ForeignRowCount int64 `json:"foreign_row_count"`
 	// ViolationCounts counts each kind at most once per response.
@@ -65,9 +68,27 @@ type Summary struct {
 	Violations []Violation `json:"violations"`
 }
 
+// AddSummary adds the result of other checks to s.
+func (s *Summary) AddSummary(other Summary) {
+	s.PageCount += other.PageCount
+	s.RowCount += other.RowCount
+	s.RequiredRowCount += other.RequiredRowCount
+	s.PeerRowCount += other.PeerRowCount
+	s.ForeignRowCount += other.ForeignRowCount
+	s.Violations = append(s.Violations, other.Violations...)
+	if s.ViolationCounts == nil {
+		s.ViolationCounts = map[Kind]int{}
+	}
+	for kind, count := range other.ViolationCounts {
+		s.ViolationCounts[kind] += count
+	}
+}
+
 // Config describes the workload and the cluster.
 type Config struct {
 	Generator *workload.Generator
+	// Peers are the generators of all processes that share the load, with consecutive runs. It may be empty.
+	Peers []*workload.Generator
 	// Retention is the cluster's retention.
 	Retention time.Duration
 	// ClockSkew is how far the cluster's clocks may be ahead of the checker's.
@@ -137,11 +158,18 @@ func (c *Checker) addViolation(kind Kind, response *Response, message string) {
 	}
 }
 
-func (c *Checker) addPageCounts(rowCount, requiredRowCount, foreignRowCount int64) {
+// getPeer returns the generator of the row with id among Config.Peers, or nil.
+func (c *Checker) getPeer(id workload.RowID) *workload.Generator {
+	if peers := c.config.Peers; len(peers) > 0 {
+		if index := id.GetRun() - peers[0].GetRun(); index < uint32(len(peers)) {
+			return peers[index]
+		}
+	}
+	return nil
+}
+
+func (c *Checker) addPageSummary(page Summary) {
 	c.summaryMutex.Lock()
 	defer c.summaryMutex.Unlock()
-	c.summary.PageCount++
-	c.summary.RowCount += rowCount
-	c.summary.RequiredRowCount += requiredRowCount
-	c.summary.ForeignRowCount += foreignRowCount
+	c.summary.AddSummary(page)
 }

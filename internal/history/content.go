@@ -30,18 +30,32 @@ func hashFloat(value float64) uint64 { return combineHashes(2, math.Float64bits(
 // expectedRow is reusable storage for rebuilding a row.
 type expectedRow struct {
 	workload.Row
-	resource workload.AttributeList
+	resource      workload.AttributeList
+	resourceCache [1024]cachedResource
 }
 
-// getContentHash rebuilds the row at index of request, and returns the contentHash that it must be returned with.
-func (e *expectedRow) getContentHash(generator *workload.Generator, request *workload.Request, index int) uint64 {
-	section := request.GetSection(index)
-	generator.FillRow(&e.Row, request, index)
-	generator.FillResource(&e.resource, section)
+// cachedResource is the hash of the resource of one service and host.
+type cachedResource struct {
+	generator     *workload.Generator
+	service, host uint16
+	hash          uint64
+}
+
+func (e *expectedRow) getResourceHash(generator *workload.Generator, section workload.Section) uint64 {
+	cached := &e.resourceCache[(int(section.Host)+int(generator.GetRun()))%len(e.resourceCache)]
+	if cached.generator != generator || cached.service != section.Service || cached.host != section.Host {
+		generator.FillResource(&e.resource, section)
+		*cached = cachedResource{generator, section.Service, section.Host, hashAttributes(e.resource.Attributes)}
+	}
+	return cached.hash
+}
+
+// getContentHash returns the contentHash that e.Row, a row of section, must be returned with.
+func (e *expectedRow) getContentHash(generator *workload.Generator, section workload.Section) uint64 {
 	hash := hashField("time", hashInteger(e.Time)) +
 		hashField("group", hashInteger(int64(generator.GetGroup(int(section.Service))))) +
 		hashField("signal", xxh3.HashString(e.Signal.String())) +
-		hashField("resource", hashAttributes(e.resource.Attributes)) +
+		hashField("resource", e.getResourceHash(generator, section)) +
 		hashField("attributes", hashAttributes(e.Attributes))
 	switch e.Signal {
 	case workload.SignalLog:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tovana/tollway/internal/workload"
 )
@@ -12,7 +13,7 @@ import (
 type pageStorage struct {
 	page     returnedPage
 	expected expectedRow
-	// rowIDs holds the rows of this run in the page, and the tied rows of earlier pages.
+	// rowIDs holds the rows of this run and its peers in the page, and the tied rows of earlier pages.
 	rowIDs []workload.RowID
 }
 
@@ -25,14 +26,18 @@ type pageCheck struct {
 	response      *Response
 	reportedKinds []Kind
 
-	ownRowCount, requiredRowCount int64
+	summary Summary
 }
 
 func (q *Query) checkPage(response *Response, limit int) *Page {
 	storage, _ := pageStoragePool.Get().(*pageStorage)
 	defer pageStoragePool.Put(storage)
-	check := pageCheck{Query: q, pageStorage: storage, response: response}
-	err := storage.page.parse(response.Body)
+	check := pageCheck{Query: q, pageStorage: storage, response: response, summary: Summary{PageCount: 1}}
+	var byName string
+	if q.tally != nil {
+		byName = q.tally.By
+	}
+	err := storage.page.parse(response.Body, byName)
 	rows := storage.page.rows
 	if err == nil && len(rows) > limit {
 		err = fmt.Errorf("the page has %d rows, but its limit is %d", len(rows), limit)
@@ -49,7 +54,10 @@ func (q *Query) checkPage(response *Response, limit int) *Page {
 	check.checkRows()
 	check.checkCompleteness(page.NextCursor == "")
 	q.pageCount++
-	q.checker.addPageCounts(check.ownRowCount, check.requiredRowCount, int64(page.RowCount)-check.ownRowCount)
+	if q.tally != nil {
+		q.tally.addRows(rows)
+	}
+	q.checker.addPageSummary(check.summary)
 	return page
 }
 
@@ -97,6 +105,11 @@ func (c *pageCheck) checkRows() {
 		if c.checker.config.Generator.IsOwnRow(row.id) {
 			c.rowIDs = append(c.rowIDs, row.id)
 			c.checkOwnRow(row, returnedRowText{c.response.Body, position})
+		} else if peer := c.checker.getPeer(row.id); peer != nil {
+			c.rowIDs = append(c.rowIDs, row.id)
+			c.checkPeerRow(peer, row, returnedRowText{c.response.Body, position})
+		} else {
+			c.summary.ForeignRowCount++
 		}
 	}
 	c.tiedRows = slices.Clone(c.rowIDs[firstTiedPosition:])
@@ -123,7 +136,7 @@ func (c *pageCheck) checkKey(key rowKey) {
 }
 
 func (c *pageCheck) checkOwnRow(row *returnedRow, text returnedRowText) {
-	c.ownRowCount++
+	c.summary.RowCount++
 	id, key := row.id, row.key
 	generator, record, index := c.checker.config.Generator, c.checker.getAppend(id.GetRequestNumber()), id.GetIndex()
 	if record == nil || index >= record.request.RowCount {
@@ -133,7 +146,8 @@ func (c *pageCheck) checkOwnRow(row *returnedRow, text returnedRowText) {
 	if !isBefore(record.sentTick.Load(), c.firstPageTick) {
 		c.reportOnce(KindOutsideSnapshot, "row %v with key %v was sent after the first page returned", id, key)
 	}
-	if row.contentHash != c.expected.getContentHash(generator, &record.request, index) {
+	generator.FillRow(&c.expected.Row, &record.request, index)
+	if row.contentHash != c.expected.getContentHash(generator, record.request.GetSection(index)) {
 		c.reportOnce(KindAlteredRow, "row %v is %.1500v, but was sent as %.1500v", id, text, sentRowText{generator, &record.request, index})
 	}
 	if record.isKeyed && key.node != 0 {
@@ -144,6 +158,25 @@ func (c *pageCheck) checkOwnRow(row *returnedRow, text returnedRowText) {
 	}
 	if !record.markSeen(index, row.getFingerprint(), c.response.Received.tick) {
 		c.reportOnce(KindUnstableRow, "row %v had another key or other further fields in an earlier response: %.1500v", id, text)
+	}
+}
+
+// checkPeerRow rebuilds a row of another process from its ID. Only that process knows the row's time, and when it
+// was sent and acknowledged.
+func (c *pageCheck) checkPeerRow(peer *workload.Generator, row *returnedRow, text returnedRowText) {
+	c.summary.PeerRowCount++
+	request, index := peer.GetRequest(row.id.GetRequestNumber(), time.Unix(0, row.key.time)), row.id.GetIndex()
+	if index >= request.RowCount {
+		c.reportOnce(KindAlteredRow, "row %v with key %v was never sent", row.id, row.key)
+		return
+	}
+	peer.FillRow(&c.expected.Row, &request, index)
+	c.expected.Time = row.key.time
+	if row.contentHash != c.expected.getContentHash(peer, request.GetSection(index)) {
+		c.reportOnce(KindAlteredRow, "row %v is %.1500v, but another worker sent it, apart from its time, as %.1500v", row.id, text, sentRowText{peer, new(request), index})
+	}
+	if c.query.IsOwnRowsOnly() || !peer.MatchesRow(c.query, &request, index, c.expected.Traits) {
+		c.reportOnce(KindOutsideQuery, "row %v of another worker does not match: %.1500v", row.id, text)
 	}
 }
 
@@ -183,7 +216,7 @@ func (c *pageCheck) checkPresence(row candidate, isLastPage bool) bool {
 		}
 		kind, event = KindVanishedRow, "returned by another query"
 	}
-	c.requiredRowCount++
+	c.summary.RequiredRowCount++
 	id := generator.GetRowID(request.Number, row.index)
 	if _, isPresent := slices.BinarySearch(c.rowIDs, id); isPresent {
 		return true

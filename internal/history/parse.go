@@ -31,6 +31,8 @@ type returnedRow struct {
 	// contentHash covers the fields that the API names and the client chooses. furtherHash covers
 	// the fields that the API does not name.
 	contentHash, furtherHash uint64
+	// byValueHash is the hash of the field named by Breakdown.By, or 0 if the row lacks it.
+	byValueHash uint64
 }
 
 // getFingerprint returns a non-zero hash of what the server chooses in the row.
@@ -38,8 +40,8 @@ func (r *returnedRow) getFingerprint() uint16 {
 	return uint16((r.key.getHash()+r.furtherHash)%math.MaxUint16) + 1
 }
 
-// parse validates and reads body in one pass, and reuses the storage of p.rows.
-func (p *returnedPage) parse(body []byte) error {
+// parse validates and reads body in one pass, and reuses the storage of p.rows. byName is a Breakdown.By.
+func (p *returnedPage) parse(body []byte, byName string) error {
 	*p = returnedPage{rows: p.rows[:0]}
 	decoder, requiredCount := jx.DecodeBytes(body), 0
 	err := decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) (err error) {
@@ -48,7 +50,7 @@ func (p *returnedPage) parse(body []byte) error {
 			requiredCount++
 			err = decoder.Arr(func(decoder *jx.Decoder) error {
 				p.rows = append(p.rows, returnedRow{id: -1})
-				return p.rows[len(p.rows)-1].parse(decoder)
+				return p.rows[len(p.rows)-1].parse(decoder, byName)
 			})
 		case "next_cursor":
 			requiredCount++
@@ -94,7 +96,7 @@ func parseCursor(decoder *jx.Decoder) (string, error) {
 	return cursor, err
 }
 
-func (r *returnedRow) parse(decoder *jx.Decoder) error {
+func (r *returnedRow) parse(decoder *jx.Decoder, byName string) error {
 	keyFieldCount := 0
 	err := decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) (err error) {
 		var valueHash uint64
@@ -108,9 +110,11 @@ func (r *returnedRow) parse(decoder *jx.Decoder) error {
 			err = r.key.parseField(decoder, name)
 			valueHash = hashInteger(r.key.time)
 		case "resource", "attributes":
-			valueHash, err = r.hashAttributes(decoder, string(name) == "resource")
+			valueHash, err = r.hashAttributes(decoder, string(name) == "resource", byName)
 		case "group", "signal", "severity", "body", "name", "value", "duration_ns", "trace_id", "span_id":
-			valueHash, err = hashValue(decoder)
+			if valueHash, err = hashValue(decoder); string(name) == byName {
+				r.byValueHash = valueHash
+			}
 		default:
 			hash = &r.furtherHash
 			valueHash, err = hashValue(decoder)
@@ -124,8 +128,8 @@ func (r *returnedRow) parse(decoder *jx.Decoder) error {
 	return err
 }
 
-// hashAttributes also sets r.id.
-func (r *returnedRow) hashAttributes(decoder *jx.Decoder, isResource bool) (hash uint64, err error) {
+// hashAttributes also sets r.id and r.byValueHash.
+func (r *returnedRow) hashAttributes(decoder *jx.Decoder, isResource bool, byName string) (hash uint64, err error) {
 	err = decoder.ObjBytes(func(decoder *jx.Decoder, name []byte) (err error) {
 		var valueHash uint64
 		switch {
@@ -136,7 +140,9 @@ func (r *returnedRow) hashAttributes(decoder *jx.Decoder, isResource bool) (hash
 			id, err = decoder.Int64()
 			r.id, valueHash = workload.RowID(id), hashInteger(id)
 		default:
-			valueHash, err = hashValue(decoder)
+			if valueHash, err = hashValue(decoder); isResource && string(name) == byName {
+				r.byValueHash = valueHash
+			}
 		}
 		hash += combineHashes(xxh3.Hash(name), valueHash)
 		return err

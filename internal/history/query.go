@@ -29,6 +29,8 @@ type Query struct {
 	// a wrong order or a wrong time.
 	tiedRows []workload.RowID
 	gaps     []gap
+	// tally is nil without BeginTally.
+	tally *tally
 }
 
 // Page is what a client needs from a checked page.
@@ -52,6 +54,7 @@ func (c *Checker) BeginQuery(query *workload.Query, allowIncomplete bool) *Query
 // Clone returns an independent copy, which can check another response to the current cursor.
 func (q *Query) Clone() *Query {
 	clone := *q // Its slices are replaced, never modified.
+	clone.tally = nil
 	return &clone
 }
 

@@ -115,6 +115,16 @@ func New(config Config) *Generator {
 	return g
 }
 
+// CloneWithSeed returns a generator with another Config.Seed and Config.Run.
+func (g *Generator) CloneWithSeed(seed uint64, run uint32) *Generator {
+	clone := *g
+	clone.config.Seed, clone.config.Run = seed, run
+	return &clone
+}
+
+// GetRun returns Config.Run.
+func (g *Generator) GetRun() uint32 { return g.config.Run }
+
 // GetServiceCount returns the number of services, which are numbered from 0.
 func (g *Generator) GetServiceCount() int { return len(g.serviceNames) }
 
@@ -249,6 +259,9 @@ func (g *Generator) GetRowID(requestNumber uint32, index int) RowID {
 
 // IsOwnRow reports whether id belongs to this generator's run.
 func (g *Generator) IsOwnRow(id RowID) bool { return id>>41 == RowID(g.config.Run) }
+
+// GetRun returns the Config.Run of the row's generator. It is above MaxRun if id is negative.
+func (id RowID) GetRun() uint32 { return uint32(uint64(id) >> 41) }
 
 // GetRequestNumber returns the number of the row's request.
 func (id RowID) GetRequestNumber() uint32 { return uint32(id >> 10 & (1<<31 - 1)) }

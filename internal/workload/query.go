@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/hex"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -32,8 +33,9 @@ const (
 type Filter struct {
 	Text string
 	// Marker, unless it is MarkerNone, is on every matching row.
-	Marker  Marker
-	matches func(*schema, Traits) bool
+	Marker        Marker
+	matches       func(*schema, Traits) bool
+	isOwnRowsOnly bool
 }
 
 // indexedFilters is ordered by popularity. A filter without a marker matches about 1% of a
@@ -64,6 +66,16 @@ var scanFilters = []Filter{
 	{Text: `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`, Marker: MarkerDeadlock},
 	{Text: `body=~"0x[0-9a-f]{16}"`, Marker: MarkerSegfault},
 }
+
+// GetOwnRowsFilter returns the filter that matches all rows of this generator and none of another run.
+// Config.Run must be below MaxRun.
+func (g *Generator) GetOwnRowsFilter() Filter {
+	first := int64(g.GetRowID(0, 0))
+	return Filter{Text: fmt.Sprintf("%s>=%d AND %[1]s<%[3]d", IDAttribute, first, first+1<<41), isOwnRowsOnly: true}
+}
+
+// IsOwnRowsOnly reports whether query matches only rows of the generator that made it.
+func (q *Query) IsOwnRowsOnly() bool { return q.Trace != nil || q.Filter.isOwnRowsOnly }
 
 var filterPopularity = NewZipf(len(indexedFilters), 1)
 
