@@ -73,7 +73,8 @@ func (w *partWriter) writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer
 	}
 	w.summarizer.info = catalog.PartInfo{}
 	w.summarizer.setDefinitions(&buffer.definitions, pacer)
-	w.file = append(resize(w.file, buffer.getSize()/3)[:0], fileHeader...)
+	w.file = resize(w.file, buffer.getSize()/3) // Most files fit, so they grow without a copy.
+	w.file = append(w.file[:0], fileHeader...)
 	if err := w.writeFrames(buffer); err != nil {
 		return nil, catalog.PartInfo{}, err
 	}

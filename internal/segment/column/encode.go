@@ -49,6 +49,7 @@ func (e *Encoder) prepareColumn(c *Column, kind row.Kind, buffer []byte, values 
 }
 
 func (e *Encoder) appendPrepared(dst []byte, c *Column) []byte {
+	start := len(dst)
 	dst = binary.AppendUvarint(append(dst, byte(c.representation)), uint64(c.EntryCount))
 	if c.IsDictionary() && c.EntryCount > 1 {
 		dst = e.AppendIntegers(dst, e.integers)
@@ -57,7 +58,16 @@ func (e *Encoder) appendPrepared(dst []byte, c *Column) []byte {
 	case c.representation >= entriesNumbers:
 		return e.AppendIntegers(dst, c.numbers)
 	case c.representation == entriesTemplated:
-		return e.appendTemplated(dst, c)
+		entriesStart := len(dst)
+		if dst = e.appendTemplated(dst, c); !e.splitter.mayLoseToZstd() {
+			return dst
+		}
+		templatedEnd := len(dst)
+		if dst = e.AppendBytes(dst, c.data); len(dst)-templatedEnd >= templatedEnd-entriesStart {
+			return dst[:templatedEnd]
+		}
+		dst[start] = entriesTerminated
+		return append(dst[:entriesStart], dst[templatedEnd:]...)
 	case c.Kind == row.KindID:
 		dst = appendRawBytes(dst, c.data)
 	default:

@@ -76,7 +76,7 @@ type templateEncoder struct {
 	column         Column
 	previous       []uint64
 	previousStarts []uint32
-	bits           []byte
+	classes, bits  []byte
 }
 
 // splitEntries splits the zero-terminated entries of c, whose data has chunkMargin spare bytes. It reports whether
@@ -179,18 +179,24 @@ func (e *Encoder) appendTemplated(dst []byte, c *Column) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(c.data)))
 	e.prepareColumn(&t.column, row.KindString, t.templates, t.spans, nil)
 	dst = e.AppendBytes(e.appendPrepared(dst, &t.column), t.texts)
-	e.plane = resize(e.plane, len(t.numbers))
-	t.encodeNumbers(e.plane)
+	t.encodeNumbers()
 	e.Pacer.AddWork(8 * len(t.numbers))
 	dst = binary.AppendUvarint(dst, uint64(len(t.numbers)))
 	c.words = append(append(append(c.words[:0], t.column.data...), t.texts...), t.digits...)
-	return row.AppendBytes(row.AppendBytes(dst, e.compressPlane(e.plane)), t.bits)
+	return row.AppendBytes(row.AppendBytes(dst, e.compressPlane(t.classes)), t.bits)
 }
 
-// encodeNumbers sets the class of each number, and t.bits.
-func (t *templateEncoder) encodeNumbers(classes []byte) {
+// mayLoseToZstd reports whether zstd alone may be smaller: many numbers repeat, few templates do, or many variables are text.
+func (t *templateEncoder) mayLoseToZstd() bool {
+	repeatCount := bytes.Count(t.classes, []byte{classPrevious}) + bytes.Count(t.classes, []byte{classRecent})
+	return 5*repeatCount > 2*len(t.classes) || 2*t.column.EntryCount > len(t.spans) || len(t.texts) > len(t.digits)/2
+}
+
+// encodeNumbers sets t.classes and t.bits.
+func (t *templateEncoder) encodeNumbers() {
+	t.classes = resize(t.classes, len(t.numbers))
 	var recent [1 << recentIndexBits]uint64
-	output, numbers := resize(t.bits, 8*len(t.numbers)+chunkMargin), t.numbers
+	output, numbers, classes := resize(t.bits, 8*len(t.numbers)+chunkMargin), t.numbers, t.classes
 	t.previous, t.previousStarts = t.previous[:0], t.previousStarts[:0]
 	var pending, position uint64
 	for index, span := range t.spans {

@@ -54,24 +54,24 @@ func TestTemplatesRoundTrip(t *testing.T) {
 		" ", " ", " ", ".", "-", "_", "/", ":", "\x02", "\x03", "\x1b", "\xff", "é", "東", "…", "0", "00", "7", "v2", "e2e", "A", "f", "g", "the quick brown fox jumps over the lazy dog",
 		"99999999", "100000000", "9999999999999999", "18446744073709551615", "ffffffffffffff0f", "0000000000000000", "65535", "65536",
 	}
+	templatedCount := 0
 	for range 300 {
-		values := make([]string, minTemplatedEntries*2+random.IntN(300))
+		var pattern string
+		for range random.IntN(12) {
+			pattern += fragments[random.IntN(len(fragments))]
+		}
+		split, width := random.IntN(len(pattern)+1), random.IntN(18)
+		values := make([]string, 4*minTemplatedEntries+random.IntN(300))
 		for index := range values {
-			for range random.IntN(12) {
-				switch number := random.Uint64() >> random.IntN(64); random.IntN(8) {
-				case 0:
-					values[index] += fmt.Sprintf("%d ", number)
-				case 1:
-					values[index] += fmt.Sprintf(" %0*x", random.IntN(18), number)
-				default:
-					values[index] += fragments[random.IntN(len(fragments))]
-				}
-			}
-			values[index] += fmt.Sprint(" ", index)[:random.IntN(2)*2]
+			values[index] = fmt.Sprintf("%s%d %0*x %d%s", pattern[:split], random.Uint64()>>random.IntN(64), width, random.Uint64()>>(64-4*min(width, 16)),
+				random.IntN(1e6), pattern[split:])
 		}
-		if checkStrings(t, encoder, decoded, values); decoded.representation != entriesTemplated {
-			t.Fatalf("representation is %d, expected %d", decoded.representation, entriesTemplated)
+		if checkStrings(t, encoder, decoded, values); decoded.representation == entriesTemplated {
+			templatedCount++
 		}
+	}
+	if templatedCount < 100 {
+		t.Errorf("%d columns have templates, expected at least 100", templatedCount)
 	}
 }
 
@@ -82,6 +82,21 @@ func TestTemplatesStoreRepeatedNumbersOnce(t *testing.T) {
 	}
 	if size := len(checkStrings(t, &Encoder{Pacer: new(pacing.Pacer)}, new(Column), values)); size > 4*len(values) {
 		t.Errorf("%d values take %d bytes, expected at most 4 each", len(values), size)
+	}
+}
+
+func TestRepetitiveTextIsNoLargerThanWithZstd(t *testing.T) {
+	random, encoder := rand.New(rand.NewPCG(1, 1)), &Encoder{Pacer: new(pacing.Pacer)}
+	var values []string
+	for range 1000 {
+		version := fmt.Sprintf("%d.%d.%d-%d", random.IntN(1000), random.IntN(1000), random.IntN(1000), random.IntN(1000))
+		for _, state := range []string{"unpacked", "half-installed", "half-configured", "installed"} {
+			values = append(values, "2027-01-08 10:00:00 "+state+" "+version)
+		}
+	}
+	size := len(checkStrings(t, encoder, new(Column), values))
+	if limit := 8 + len(encoder.AppendBytes(nil, []byte(strings.Join(values, "\x00")))); size > limit {
+		t.Errorf("column takes %d bytes, expected at most %d", size, limit)
 	}
 }
 
