@@ -79,8 +79,9 @@ func (p *Pool) Start(ctx context.Context, class Class) (*Task, error) {
 // Finish releases the slot.
 func (t *Task) Finish() { t.pool.grantSlots(1) }
 
-// Yield lets a more urgent task run if this one has used its time slice.
+// Yield lets appends run, and a more urgent task too if this one has used its time slice.
 func (t *Task) Yield() {
+	yieldThread()
 	elapsed := time.Since(t.sliceStart)
 	if elapsed < timeSlice {
 		return
