@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/control"
 	"github.com/tovana/tollway/internal/failure"
@@ -55,6 +56,16 @@ type Page struct {
 	Gaps       []Gap
 	Coverage   Coverage
 	Stats      segment.Stats
+
+	buffers [][]byte
+}
+
+// Release lets later pages reuse the memory of Rows. To call it is optional.
+func (p *Page) Release() {
+	for _, buffer := range p.buffers {
+		bufferpool.Put(buffer)
+	}
+	p.Rows, p.buffers = nil, nil
 }
 
 // Gap names a source whose rows with times in [MinTime, MaxTime] may be absent from the answer.

@@ -7,12 +7,13 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 )
 
-// fetchRows returns the JSON of a non-empty prefix of hits: all of them, unless they exceed MaxPageBytes.
-func (x *execution) fetchRows(ctx context.Context, hits []hit) ([][]byte, error) {
+// fetchRows returns the JSON of a non-empty prefix of hits: all of them, unless they exceed MaxPageBytes. The rows
+// alias buffers that it adds to page.
+func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]byte, error) {
 	rows := make([][]byte, 0, len(hits))
 	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
 		pending := hits[len(rows):]
-		fetched, err := x.fetchBySource(ctx, pending, MaxPageBytes-byteCount)
+		fetched, err := x.fetchBySource(ctx, pending, MaxPageBytes-byteCount, page)
 		if err != nil {
 			return nil, err
 		}
@@ -32,7 +33,7 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit) ([][]byte, error)
 }
 
 // fetchBySource returns, for each source, the rows of a prefix of its hits. Each node gets a share of maxBytes.
-func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int) (map[*source][][]byte, error) {
+func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int, page *Page) (map[*source][][]byte, error) {
 	var sources []*source
 	keys := map[*source]keyList{}
 	for start, end := 0, 0; start < len(hits); start = end {
@@ -58,6 +59,7 @@ func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int)
 	fetched := make(map[*source][][]byte, len(sources))
 	for _, received := range replies {
 		data := received.response.Rows
+		page.buffers = append(page.buffers, data)
 		for index, lengths := range received.response.Lengths {
 			rows := make([][]byte, len(lengths))
 			for rowIndex, length := range lengths {

@@ -67,11 +67,13 @@ type fetchRequest struct {
 
 // fetchResponse holds the JSON of a prefix of each source's keys.
 type fetchResponse struct {
-	Rows []byte
+	Rows []byte `cbor:"-"`
 	// Lengths holds, for each source, the length of each of its rows in Rows.
 	Lengths  [][]uint32
 	Failures sourceFailures
 }
+
+func (r *fetchResponse) GetPayload() *[]byte { return &r.Rows }
 
 var errMalformedList = errors.New("list of keys is malformed")
 

@@ -34,7 +34,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	}
 	page := &Page{Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
 	covered := map[sourceName]bool{}
-	var hits []hit
+	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
 	rowBudget := uint64(roundGrowth * limit)
 	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
@@ -63,7 +63,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		remaining.Low = start.Low
 	}
 	var err error
-	if page.Rows, err = x.fetchRows(ctx, hits[:min(len(hits), limit)]); err != nil {
+	if page.Rows, err = x.fetchRows(ctx, hits[:min(len(hits), limit)], page); err != nil {
 		return nil, err
 	}
 	if len(page.Rows) < len(hits) {

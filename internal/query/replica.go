@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// expectedRowBytes sizes the buffer of a fetch.
-	expectedRowBytes = 768
+	// expectedRowBytes sizes the buffer of a fetch, which grows when less than rowHeadroom is left beyond the next row.
+	expectedRowBytes = 1024
+	rowHeadroom      = 1024
 	// yieldRows is the number of fetched rows between two yields.
 	yieldRows = 64
 )
@@ -148,7 +150,7 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 	for _, keys := range request.Keys {
 		keyCount += len(keys)
 	}
-	response := &fetchResponse{make([]byte, 0, keyCount*expectedRowBytes), make([][]uint32, len(request.Sources)), s.failures}
+	response := &fetchResponse{bufferpool.Get(keyCount*expectedRowBytes + rowHeadroom)[:0], make([][]uint32, len(request.Sources)), s.failures}
 	for index, name := range request.Sources {
 		if len(response.Rows) > request.MaxBytes {
 			break
@@ -160,7 +162,7 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 		lengths := make([]uint32, 0, len(request.Keys[index]))
 		err := segment.Fetch(opened, request.Keys[index], func(fetched row.Row) bool {
 			start := len(response.Rows)
-			response.Rows = encoder.Append(response.Rows, name.Group, fetched)
+			response.Rows = encoder.Append(bufferpool.Grow(response.Rows, rowHeadroom+2*(fetched.Own.Size()+fetched.Shared.Size())), name.Group, fetched)
 			lengths = append(lengths, uint32(len(response.Rows)-start))
 			if len(lengths)%yieldRows == 0 {
 				s.task.Yield()

@@ -1,18 +1,15 @@
 package native
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
-	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/query"
 	"github.com/tovana/tollway/internal/row"
 )
-
-var pageBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
 
 type queryRequest struct {
 	selection
@@ -89,26 +86,19 @@ func (s *Server) writePage(w http.ResponseWriter, page *query.Page, duration tim
 	if err != nil {
 		return err
 	}
-	body := pageBuffers.Get().(*bytes.Buffer)
-	defer pageBuffers.Put(body)
-	body.Reset()
-	size := len(trailer)
+	const opening, separator, closing = `{"rows":[`, ",\n", "\n],"
+	size := len(opening) + len(closing) + len(trailer)
 	for _, encoded := range page.Rows {
-		size += len(encoded) + len(",\n")
+		size += len(separator) + len(encoded)
 	}
-	body.Grow(size + bytes.MinRead)
-	body.WriteString(`{"rows":[`)
+	body := append(bufferpool.Get(size)[:0], opening...)
+	defer bufferpool.Put(body)
 	for index, encoded := range page.Rows {
-		if index > 0 {
-			body.WriteByte(',')
-		}
-		body.WriteByte('\n')
-		body.Write(encoded)
+		body = append(append(body, separator[max(0, 1-index):]...), encoded...) // The first row has no comma.
 	}
-	body.WriteString("\n],")
-	body.Write(trailer[1:])
-	body.WriteByte('\n')
-	s.responses.writeBody(w, body.Bytes(), s.MaxResponseBytes)
+	page.Release()
+	body = append(append(append(body, closing...), trailer[1:]...), '\n')
+	s.responses.writeBody(w, body, s.MaxResponseBytes)
 	return nil
 }
 
