@@ -18,9 +18,7 @@ import (
 
 const (
 	evictionInterval = time.Second
-	// closedIndexTimeout is how long the index of a retired shard stays unused before it is dropped.
-	closedIndexTimeout = 3 * time.Second
-	warmingInterval    = 200 * time.Millisecond
+	warmingInterval  = 200 * time.Millisecond
 	// demandTimeout is how long after its last scan a group, or a field of it, is indexed in the background.
 	demandTimeout = 2 * time.Minute
 	// rowCacheShare is the share of the budget for decoded rows. The rest is for batch headers and token filters.
@@ -200,7 +198,8 @@ func (c *indexCache) evictIndexes() {
 	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(b.usedAt.UnixNano(), a.usedAt.UnixNano()) })
 	var keptSize int64
 	for _, entry := range entries {
-		if keptSize < c.indexBudget && (isServing[entry.shard] || time.Since(entry.usedAt) < closedIndexTimeout) {
+		// The index of a retired shard lasts as long as its file, because pinned cursors still read it.
+		if keptSize < c.indexBudget && (isServing[entry.shard] || c.store.Journals.GetLength(entry.shard) > 0) {
 			keptSize += entry.index.GetMemorySize()
 			continue
 		}

@@ -44,7 +44,9 @@ func (r *partReader) cacheSparseRows(keys []row.Key) error {
 	if len(b.times) < minSparseBlockRows || b.sparseRows.Load() != nil {
 		return nil
 	}
-	keyCount := sort.Search(len(keys), func(index int) bool { return keys[index].Time < b.times[0] || keys[index].Time > b.times[len(b.times)-1] })
+	keyCount := sort.Search(len(keys), func(index int) bool {
+		return keys[index].Time < b.times[0] || keys[index].Time > b.times[len(b.times)-1]
+	})
 	if distance := r.findRow(keys[0]) - r.findRow(keys[max(0, keyCount-1)]); max(distance, -distance) < sparseRowDistance*(keyCount-1) {
 		return nil
 	}

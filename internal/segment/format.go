@@ -1,5 +1,5 @@
 // Package segment builds, verifies and scans parts: the immutable columnar files of a Segment, sorted by row key. It
-// serves journals with the same code, by indexing them into parts in memory.
+// serves journals through the same scan, from a row-wise index in memory.
 //
 // docs/formats/part.md specifies the bytes, and journal/part-format.md has the measurements behind them.
 package segment

@@ -126,9 +126,9 @@ func (b *filterBuilder) reset(run *journalRun, field filter.Field) {
 
 func (b *filterBuilder) addRows(batch *batchRows, slice batchSlice, loader *journalLoader) {
 	b.bindings.reset(b.filter.field, batch.shapes)
-	for start, end := slice.startRow, uint32(0); start < slice.endRow; start = end {
+	for start := slice.startRow; start < slice.endRow; {
 		zone, firstToken := b.rowCount/b.zoneRows, len(b.tokens)
-		end = min(slice.endRow, start+(zone+1)*b.zoneRows-b.rowCount)
+		end := min(slice.endRow, start+(zone+1)*b.zoneRows-b.rowCount)
 		for rowIndex := start; rowIndex < end; rowIndex++ {
 			r := &batch.rows[rowIndex]
 			if rowIndex == start || r.originCode != batch.rows[rowIndex-1].originCode {
@@ -139,7 +139,7 @@ func (b *filterBuilder) addRows(batch *batchRows, slice batchSlice, loader *jour
 		}
 		loader.pacer.AddWork(20*int(end-start) + 15*(len(b.tokens)-firstToken))
 		b.dropRepeatedTokens(zone, firstToken)
-		b.rowCount, b.zoneEnds[zone] = b.rowCount+end-start, len(b.tokens)
+		b.rowCount, b.zoneEnds[zone], start = b.rowCount+end-start, len(b.tokens), end
 	}
 	b.bindings.shapes = nil
 }

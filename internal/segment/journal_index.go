@@ -130,9 +130,9 @@ func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
 	}
 	batch := &journalBatch{header: header, offset: offset}
 	rowWeight := max(1, header.DecodedSize/bytesPerWeight/max(1, header.RowCount))
-	for start, end := uint32(0), uint32(0); start < header.RowCount; start = end {
-		end = min(header.RowCount, start+max(1, finalRunWeight/rowWeight))
-		if x.pending.addSlice(batchSlice{batch, start, end}, rowWeight); x.pending.isFinal() {
+	sliceRows := max(1, finalRunWeight/rowWeight)
+	for start := uint32(0); start < header.RowCount; start += sliceRows {
+		if x.pending.addSlice(batchSlice{batch, start, min(header.RowCount, start+sliceRows)}, rowWeight); x.pending.isFinal() {
 			x.runs, x.pending, x.tail = append(x.runs, &journalRun{runExtent: x.pending}), runExtent{}, nil
 		}
 	}

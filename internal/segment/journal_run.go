@@ -186,13 +186,15 @@ func (s *runSorter) sortRows(run *journalRun, origins []origin) []uint64 {
 		}
 		return int(uint16(leftWord)) - int(uint16(rightWord))
 	}
-	for start, end := 0, 0; start < len(words); start = end {
-		for end = start + 1; end < len(words) && words[end]>>16 == words[start]>>16; {
+	for start := 0; start < len(words); {
+		end := start + 1
+		for end < len(words) && words[end]>>16 == words[start]>>16 {
 			end++
 		}
 		if end-start > 1 {
 			slices.SortFunc(words[start:end], compareRows)
 		}
+		start = end
 	}
 	return words
 }
