@@ -11,8 +11,12 @@ import (
 	"github.com/tovana/tollway/internal/segment"
 )
 
-// workspaceIdleTimeout is how long an unused workspace keeps its memory. A sync.Pool would drop it between builds.
-const workspaceIdleTimeout = 30 * time.Second
+const (
+	// workspaceIdleTimeout is how long an unused workspace keeps its memory. A sync.Pool would drop it between builds.
+	workspaceIdleTimeout = 30 * time.Second
+	// maxRetainedBatchesSize keeps one large request from enlarging a busy workspace permanently.
+	maxRetainedBatchesSize = 4 * strideSize
+)
 
 // workspace is the reusable memory of one slice.
 type workspace struct {
@@ -48,6 +52,9 @@ func (p *workspacePool) acquireWorkspace(ctx context.Context) (*workspace, error
 
 func (p *workspacePool) releaseWorkspace(w *workspace) {
 	defer p.slots.Release(1)
+	if cap(w.batches) > maxRetainedBatchesSize {
+		w.batches = nil
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.idle = append(p.idle, w)

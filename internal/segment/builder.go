@@ -86,6 +86,9 @@ func (b *Builder) AddBatch(position row.Position, encodedBatch []byte) error {
 			return err
 		}
 	}
+	if batch.DecodedSize > maxRetainedBatchSize {
+		*batch = row.Batch{}
+	}
 	return nil
 }
 

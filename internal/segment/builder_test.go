@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -100,6 +101,25 @@ func TestWorkloadRoundTrips(t *testing.T) {
 	sources, model := openParts(t, parts, NewCache(1<<30)), buildModel(t, batches)
 	for _, query := range []string{"", "service.name=checkout timeout", `"timed out" OR duration_ns>250ms`, `url.path:"/orders/1" NOT severity=INFO`} {
 		requireNoError(t, compareScan(t, sources, ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange(), Limit: 1000}, model))
+	}
+}
+
+func TestReusedWorkspaceGivesTheSameParts(t *testing.T) {
+	workspace := new(Workspace)
+	for _, mix := range []workload.Mix{workload.MixReference, workload.MixLogs} {
+		request := newRequest(1, 1)
+		_ = request.AddRow(0, benchmarkStart+3600e9, row.Record{Values: []byte{0}})
+		batches, _ := generateWorkload(t, mix, 5000)
+		failed := NewBuilder(BuilderOptions{Workspace: workspace, geometry: &geometry{1000, 1 << 20, 1 << 20}})
+		for _, batch := range append(batches[:len(batches):len(batches)], testBatch{row.Position{Shard: 2}, encodeRequest(request)}) {
+			requireNoError(t, failed.AddBatch(batch.position, batch.encoded))
+		}
+		requireCorrupt(t, failed.Finish(), "values without a shape")
+		actual := buildParts(t, batches, BuilderOptions{MaxPartSize: 400_000, Workspace: workspace})
+		if expected := buildParts(t, batches, BuilderOptions{MaxPartSize: 400_000}); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("parts of mix %s differ from those of a new workspace", mix)
+		}
+		checkParts(t, actual, batches)
 	}
 }
 

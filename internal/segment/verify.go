@@ -14,6 +14,7 @@ import (
 
 // verifier recomputes the description of a part from its decoded rows. It is pooled for its buffers.
 type verifier struct {
+	pacer        pacing.Pacer
 	reader       partReader
 	metadata     metadataBuilder
 	tokens       [tableCount]tokenindex.Checker
@@ -38,8 +39,9 @@ func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	}
 	v := verifierPool.Get().(*verifier)
 	defer v.release()
-	v.reader, v.summarizer.info = partReader{part: part, pacer: &pacing.Pacer{Yield: yield}}, catalog.PartInfo{}
-	v.metadata.reset(v.reader.pacer, [...]tokenSink{&v.tokens[wordTable], &v.tokens[traceTable]})
+	v.pacer = pacing.Pacer{Yield: yield}
+	v.reader, v.summarizer.info = partReader{part: part, pacer: &v.pacer}, catalog.PartInfo{}
+	v.metadata.reset(&v.pacer, [...]tokenSink{&v.tokens[wordTable], &v.tokens[traceTable]})
 	for index, table := range part.tables {
 		v.tokens[index].Reset(table)
 	}
@@ -79,7 +81,7 @@ func (v *verifier) verifyTokens(tableIndex int) error {
 }
 
 func (v *verifier) release() {
-	v.reader, v.metadata.pacer = partReader{}, nil
+	v.reader, v.pacer = partReader{}, pacing.Pacer{}
 	verifierPool.Put(v)
 }
 
@@ -113,7 +115,7 @@ func (v *verifier) verifyBlock(blockIndex int) error {
 // decodeColumn decodes a column of the current block into reused memory, and adds it to the metadata.
 func (v *verifier) decodeColumn(columnIndex int) error {
 	if columnIndex == len(v.columns) {
-		v.columns = append(v.columns, &column.Column{KeepsWords: true})
+		v.columns = append(v.columns, &column.Column{KeepsWords: true, Pacer: &v.pacer})
 	}
 	b, f, values := v.reader.block, v.reader.getField(columnIndex), v.columns[columnIndex]
 	if err := v.reader.decodeExtent(b.extents[columnIndex], func(encoded []byte) bool {

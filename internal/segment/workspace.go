@@ -5,6 +5,9 @@ import (
 	"github.com/tovana/tollway/internal/segment/radix"
 )
 
+// maxRetainedBatchSize is the decoded size of the largest batch whose memory a Workspace keeps.
+const maxRetainedBatchSize = 8 << 20
+
 // Workspace holds the memory of a Builder, so that a later Builder need not allocate it and fault it in again. It
 // serves one Builder at a time. The zero value is ready.
 type Workspace struct {

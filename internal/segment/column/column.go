@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
 // Representations of the entries of a column.
@@ -43,6 +44,8 @@ type Column struct {
 	// KeepsWords makes Decode set words, which has the templates and the variables of entriesTemplated.
 	KeepsWords bool
 	words      []byte
+	// Pacer, if set, paces the expansion of templates in Decode.
+	Pacer *pacing.Pacer
 }
 
 // GetWords returns zero-terminated strings with the same set of words as the entries, if it has them at hand.

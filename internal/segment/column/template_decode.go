@@ -8,6 +8,9 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
+// pacedEntryCount is the number of entries that are expanded between two calls of the pacer.
+const pacedEntryCount = 64
+
 // templatePiece is a literal of a template with the variable that follows it.
 type templatePiece struct {
 	start, end uint32
@@ -78,6 +81,9 @@ func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte, isS
 	output, templates, texts, end := c.data, t.column.data[:len(t.column.data)+chunkMargin], t.texts, 0
 	bitLimit := 8 * uint64(len(t.bits)-chunkMargin)
 	for entryIndex := range uint32(c.EntryCount) {
+		if entryIndex%pacedEntryCount == 0 && c.Pacer != nil {
+			c.Pacer.AddWork(pacedEntryCount * 2 * size / c.EntryCount)
+		}
 		// A skipped entry is still read if a selected one follows, because numbers refer to earlier ones.
 		isSkipped := isSelected != nil && (int(entryIndex) >= len(isSelected) || !isSelected[entryIndex])
 		if isSkipped {
