@@ -62,6 +62,10 @@ func (n *node) startFrontend() (*frontend, error) {
 	f.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	f.httpServer = &http.Server{
 		Handler: n.instrumentHTTP(refuseOtherOrigins(n.HTTPAddress, f)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			limitUnsentBytes(connection)
+			return ctx
+		},
 		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
 	}
 	f.servers.Go(func() { _ = f.httpServer.Serve(httpListener) }) // It returns when the server is closed.
