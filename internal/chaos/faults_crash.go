@@ -18,8 +18,8 @@ type crashPoint struct {
 }
 
 var crashPoints = []crashPoint{
-	{"open: shard file created", "create journals/", false},
-	{"open: shard in the manifest", "rename journals/manifest", false},
+	{"open: log file created", "create journals/", false},
+	{"open: log file in the manifest", "rename journals/manifest", false},
 	{"append: write torn", "write journals/", false},
 	{"append: synced, not acknowledged", "sync journals/", false},
 

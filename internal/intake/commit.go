@@ -96,7 +96,7 @@ func (c *commit) getTransferTime() time.Duration {
 }
 
 func (c *commit) appendTo(shard *catalog.Shard) outcome {
-	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded)
+	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded, c.batch.requestShards...)
 	if err == nil {
 		c.writer.getHealth(shard).commitCount.Add(1)
 	}

@@ -108,7 +108,7 @@ func (w *Writer) Append(
 	batches := make([]groupBatch, 0, 4)
 	if err = decode(body, request); err == nil {
 		for group, encoded := range request.EncodeBatches() {
-			batches = append(batches, groupBatch{group, encoded})
+			batches = append(batches, groupBatch{group: group, encoded: encoded})
 		}
 	}
 	result := Result{request.AcceptedCount, request.RejectedCount, request.Rejections}
@@ -131,6 +131,8 @@ func (w *Writer) Append(
 type groupBatch struct {
 	group   row.GroupID
 	encoded []byte
+	// requestShards holds the preferred shard of each batch of the request, if there are several.
+	requestShards []*catalog.Shard
 }
 
 func (w *Writer) commitBatches(ctx context.Context, batches []groupBatch) error {
@@ -139,6 +141,16 @@ func (w *Writer) commitBatches(ctx context.Context, batches []groupBatch) error 
 		return nil
 	case 1:
 		return w.commitBatch(ctx, batches[0])
+	}
+	generation, shards := w.Catalog.Current(), make([]*catalog.Shard, 0, len(batches))
+	for _, batch := range batches {
+		for shard := range w.listShards(generation, batch.group) {
+			shards = append(shards, shard)
+			break
+		}
+	}
+	for index := range batches {
+		batches[index].requestShards = shards
 	}
 	var others errgroup.Group
 	for _, batch := range batches[1:] {

@@ -3,6 +3,7 @@ package journal
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -28,11 +29,20 @@ func NewClient(endpoint *rpc.Endpoint, currentCatalog Catalog) *Client {
 }
 
 // Append returns nil once the encoded batch is committed in shard. After an error it may be committed too.
-func (c *Client) Append(ctx context.Context, shard *catalog.Shard, batch []byte) error {
+// requestShards may list the shards of all batches of the request, so that a node with several syncs them together.
+func (c *Client) Append(ctx context.Context, shard *catalog.Shard, batch []byte, requestShards ...*catalog.Shard) error {
 	if len(batch) == 0 {
 		return failure.Errorf(failure.InvalidRequest, "batch for shard %d is empty", shard.ID)
 	}
-	_, err := callNode(ctx, c, appendMethod, shard.Replicas[0].Node, &dataMessage{Shard: *shard, Data: batch})
+	message := &dataMessage{Shard: *shard, Data: batch}
+	for index, replica := range shard.Replicas[:min(len(shard.Replicas), len(message.BatchCounts))] {
+		for _, other := range requestShards[:min(len(requestShards), math.MaxUint8)] {
+			if _, isReplica := other.GetReplica(replica.Node); isReplica {
+				message.BatchCounts[index]++
+			}
+		}
+	}
+	_, err := callNode(ctx, c, appendMethod, shard.Replicas[0].Node, message)
 	return err
 }
 

@@ -2,6 +2,7 @@ package journal_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,25 +12,31 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/vfs"
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
 // losses destroy the last of a stopped node's five batches. oldDisk is from the incarnation before the shard's.
 var losses = map[string]func(f *fixture, id row.NodeID, oldDisk *memfs.FS){
 	"file removed": func(f *fixture, id row.NodeID, _ *memfs.FS) {
-		f.expectCode(f.Nodes[id].FS.Remove(journal.FormatFileName(f.shard.ID)), "")
+		f.removeLogFiles(id)
 	},
 	"file removed and manifest damaged": func(f *fixture, id row.NodeID, _ *memfs.FS) {
-		f.expectCode(f.Nodes[id].FS.Remove(journal.FormatFileName(f.shard.ID)), "")
+		f.removeLogFiles(id)
+		manifest, _ := vfs.ReadFile(f.Nodes[id].FS, journal.ManifestName)
 		f.flipByte(id, journal.ManifestName, 11)
+		f.flipByte(id, journal.ManifestName, int64(len(manifest)/2+11))
 	},
 	"empty disk":        func(f *fixture, id row.NodeID, _ *memfs.FS) { f.Nodes[id].FS = memfs.New() },
 	"old disk":          func(f *fixture, id row.NodeID, oldDisk *memfs.FS) { f.Nodes[id].FS = oldDisk },
 	"truncated to zero": func(f *fixture, id row.NodeID, _ *memfs.FS) { f.truncateFile(id, 0) },
-	"last record cut":   func(f *fixture, id row.NodeID, _ *memfs.FS) { f.truncateFile(id, f.getRecordStart(4)) },
+	"last record cut": func(f *fixture, id row.NodeID, _ *memfs.FS) {
+		_, start := f.findRecord(id, 4)
+		f.truncateFile(id, start)
+	},
 	"last body damaged": func(f *fixture, id row.NodeID, _ *memfs.FS) { f.damageBody(id, 4) },
 	"record size damaged": func(f *fixture, id row.NodeID, _ *memfs.FS) {
-		f.flipByte(id, journal.FormatFileName(f.shard.ID), f.getRecordStart(2)+21)
+		f.damageRecord(id, 2, 21)
 	},
 }
 
@@ -256,12 +263,10 @@ func TestFailedCheckpointWritesAreNotALoss(t *testing.T) {
 		f.restartOnEmptyDisk(followerB)
 		f.failOperation(followerB, memfs.OpCreate)
 		// Each attempt to copy syncs the records, and then tears the checkpoint.
-		var writeCount atomic.Int32 // the header, then records and checkpoints alternately
+		var isAfterSync atomic.Bool // Only a checkpoint is written directly after a sync of a log file.
 		f.Nodes[followerA].FS.SetHook(func(op memfs.Op, name string) error {
-			if op == memfs.OpWrite && name == journal.FormatFileName(f.shard.ID) {
-				if count := writeCount.Add(1); count > 1 && count%2 == 1 {
-					return syscall.EIO
-				}
+			if isAfterSync.Swap(op == memfs.OpSync && strings.HasSuffix(name, ".log")) && op == memfs.OpWrite {
+				return syscall.EIO
 			}
 			return nil
 		})

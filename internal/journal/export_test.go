@@ -13,10 +13,9 @@ const (
 	FileHeaderSize   = fileHeaderSize
 	RecordHeaderSize = recordHeaderSize
 	MaxUnsentBytes   = maxUnsentBytes
+	FullFileSize     = fullFileSize
 	ManifestName     = manifestName
 )
-
-func FormatFileName(shard row.ShardID) string { return formatFileName(shard) }
 
 func (c *Client) FenceReplica(ctx context.Context, node row.NodeID, shard *catalog.Shard) (uint32, error) {
 	response, err := callNode(ctx, c, fenceMethod, node, shard)
@@ -41,5 +40,5 @@ func (s *Store) GetBufferedSize(shard row.ShardID) int {
 	r := s.findReplica(shard)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.buffer)
+	return len(r.sequencer.buffer)
 }

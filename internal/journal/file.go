@@ -1,18 +1,17 @@
 package journal
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"math"
-	"slices"
+	"hash/crc32"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync/atomic"
 
+	"github.com/tovana/tollway/internal/bufferpool"
+	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/vfs"
@@ -20,209 +19,192 @@ import (
 
 const (
 	directory  = "journals"
-	fileSuffix = ".journal"
+	fileSuffix = ".log"
 
-	fileMagic        = "TWJL"
-	formatVersion    = 1
-	fileIdentitySize = 16
-	slotSize         = 8
-	fileHeaderSize   = fileIdentitySize + 2*slotSize
+	fileMagic      = "TWJL"
+	formatVersion  = 1
+	slotSize       = 32
+	fileHeaderSize = 2 * slotSize
+	runHeaderSize  = 24
 
-	// unknownLength is the checkpoint of a file that replaces a lost one. No length reaches it.
-	unknownLength = math.MaxUint32
-	noDamage      = math.MaxUint32
+	// A write of less than maxFilledWriteSize that extends a file adds up to maxFillSize zeros. The writes that follow
+	// then change neither the size nor the block map, which halves the cost of their syncs.
+	maxFilledWriteSize = 64 << 10
+	maxFillSize        = 256 << 10
 )
 
 var errUnsupportedVersion = errors.New("unsupported format version")
 
-// shardFile is the only type that knows how a shard is laid out on disk. readAt and size are safe for concurrent
-// use; the caller serializes everything else.
-type shardFile struct {
-	fs     vfs.FS
-	shard  row.ShardID
-	handle atomic.Pointer[vfs.File] // nil while there is no open file
-	size   atomic.Int64
+// fileID orders the log files of a disk. It holds the incarnation that wrote the file, and a counter.
+type fileID uint64
 
-	hasHeader bool
-	// checkpoint is a length that the file is known to have had. It distinguishes damage from a torn tail.
-	checkpoint uint32
-	nextSlot   int64
-	scratch    [fileHeaderSize]byte
+const fileCounterBits = 40
+
+func (id fileID) getIncarnation() catalog.Incarnation {
+	return catalog.Incarnation(id >> fileCounterBits)
 }
 
-func formatFileName(shard row.ShardID) string {
-	return fmt.Sprintf("%s/%d%s", directory, shard, fileSuffix)
+func (id fileID) formatName() string {
+	return fmt.Sprintf("%s/%016x%s", directory, uint64(id), fileSuffix)
 }
 
-func listShardFiles(fileSystem vfs.FS) (shards []row.ShardID, err error) {
+func listLogFiles(fileSystem vfs.FS) (ids []fileID, err error) {
 	names, err := fileSystem.List(directory)
 	for _, name := range names {
 		number, hasSuffix := strings.CutSuffix(name, fileSuffix)
-		if id, err := strconv.ParseUint(number, 10, 64); hasSuffix && err == nil {
-			shards = append(shards, row.ShardID(id))
+		if id, err := strconv.ParseUint(number, 16, 64); hasSuffix && err == nil && len(number) == 16 {
+			ids = append(ids, fileID(id))
 		}
 	}
-	return shards, err
+	return ids, err
+}
+
+// runHeader describes consecutive records of one shard, which follow it in a log file.
+type runHeader struct {
+	shard    row.ShardID
+	from, to uint32
+	size     int
+}
+
+func (h runHeader) encode(dst []byte, salt uint32) {
+	order := binary.LittleEndian
+	order.PutUint32(dst[4:], uint32(h.size))
+	order.PutUint64(dst[8:], uint64(h.shard))
+	order.PutUint32(dst[16:], h.from)
+	order.PutUint32(dst[20:], h.to)
+	order.PutUint32(dst, crc32.Update(salt, castagnoliTable, dst[4:runHeaderSize]))
+}
+
+func parseRunHeader(data []byte, salt uint32) (header runHeader, ok bool) {
+	order := binary.LittleEndian
+	if len(data) < runHeaderSize || order.Uint32(data) != crc32.Update(salt, castagnoliTable, data[4:runHeaderSize]) {
+		return header, false
+	}
+	header = runHeader{row.ShardID(order.Uint64(data[8:])), order.Uint32(data[16:]), order.Uint32(data[20:]), int(order.Uint32(data[4:]))}
+	return header, header.from < header.to
+}
+
+// logFile is one file of the shared log. Reads may be concurrent; one goroutine at a time writes.
+type logFile struct {
+	id fileID
+	// salt is random. It invalidates the run headers that a recycled file held before, and any inside a batch.
+	salt     uint32
+	handle   vfs.File
+	isClosed atomic.Bool
+	size     atomic.Int64
+	// isDamaged ends appends, since the cause of the damage may also have hit the header.
+	isDamaged atomic.Bool
+
+	// checkpoint is the end of the runs that are known to have been synced. It distinguishes damage from a torn tail.
+	checkpoint int64
+	nextSlot   int64
+	scratch    [fileHeaderSize]byte
+
+	// The log's mutex guards the rest.
+	shards       map[row.ShardID]struct{} // the undeleted shards that have runs here
+	hasDeadShard bool
+	// isUnread means that recovery could not read the whole file, so shards is not complete.
+	isUnread bool
+}
+
+// location is where a record is stored.
+type location struct {
+	file      *logFile
+	startByte int64
+}
+
+func newLogFile(id fileID, handle vfs.File) *logFile {
+	return &logFile{id: id, handle: handle, checkpoint: fileHeaderSize, shards: map[row.ShardID]struct{}{}}
 }
 
 // encodeHeader returns the header with checkpoint in both slots.
-func (f *shardFile) encodeHeader(checkpoint uint32) []byte {
+func (f *logFile) encodeHeader(checkpoint int64) []byte {
 	order := binary.LittleEndian
-	header := order.AppendUint32(append(f.scratch[:0], fileMagic...), formatVersion)
-	header = order.AppendUint32(order.AppendUint64(header, uint64(f.shard)), checkpoint)
-	header = order.AppendUint32(header, computeChecksum(header))
-	return append(header, header[fileIdentitySize:]...)
+	slot := order.AppendUint32(append(f.scratch[:0], fileMagic...), formatVersion)
+	slot = order.AppendUint32(order.AppendUint64(order.AppendUint64(slot, uint64(f.id)), uint64(checkpoint)), f.salt)
+	slot = order.AppendUint32(slot, computeChecksum(slot))
+	return append(slot, slot...)
 }
 
-// decodeHeader sets hasHeader, checkpoint and nextSlot from the valid slots.
-func (f *shardFile) decodeHeader(header []byte) error {
+// decodeHeader sets salt, checkpoint and nextSlot from the valid slots at the start of content.
+func (f *logFile) decodeHeader(content []byte) (hasHeader bool, err error) {
 	order := binary.LittleEndian
-	identity := slices.Clip(header[:fileIdentitySize])
-	for slotIndex := range int64(2) {
-		slot := header[fileIdentitySize+slotIndex*slotSize:]
-		if string(identity[:4]) != fileMagic || order.Uint32(slot[4:]) != computeChecksum(append(identity, slot[:4]...)) {
+	for slotIndex := range min(2, int64(len(content)/slotSize)) {
+		slot := content[slotIndex*slotSize:]
+		if string(slot[:4]) != fileMagic || order.Uint32(slot[28:]) != computeChecksum(slot[:28]) {
 			continue
 		}
-		if version := order.Uint32(identity[4:]); version != formatVersion {
-			return fmt.Errorf("%w %d", errUnsupportedVersion, version)
+		if version := order.Uint32(slot[4:]); version != formatVersion {
+			return false, fmt.Errorf("%w %d", errUnsupportedVersion, version)
 		}
-		if checkpoint := order.Uint32(slot); row.ShardID(order.Uint64(identity[8:])) == f.shard && checkpoint >= f.checkpoint {
-			f.hasHeader, f.checkpoint, f.nextSlot = true, checkpoint, 1-slotIndex
+		if checkpoint := int64(order.Uint64(slot[16:])); fileID(order.Uint64(slot[8:])) == f.id && checkpoint >= f.checkpoint {
+			hasHeader, f.checkpoint, f.salt, f.nextSlot = true, checkpoint, order.Uint32(slot[24:]), 1-slotIndex
 		}
 	}
-	return nil
+	return hasHeader, nil
 }
 
-// writeHeader creates the file if necessary, and makes its header durable. The caller syncs the directory.
-func (f *shardFile) writeHeader() error {
-	if f.handle.Load() == nil {
-		handle, err := f.fs.Create(formatFileName(f.shard))
-		if err != nil {
-			return err
-		}
-		f.handle.Store(&handle)
-	}
-	err := f.writeDurably(f.encodeHeader(f.checkpoint), 0)
-	f.hasHeader = f.hasHeader || err == nil
+func (f *logFile) writeAt(data []byte, startByte int64) error {
+	count, err := f.handle.WriteAt(data, startByte)
+	f.size.Store(max(f.size.Load(), startByte+int64(count)))
 	return err
 }
 
-func (f *shardFile) writeDurably(data []byte, startByte int64) error {
-	handle := *f.handle.Load()
-	count, err := handle.WriteAt(data, startByte)
-	f.size.Store(max(f.size.Load(), startByte+int64(count)))
+func (f *logFile) writeDurably(data []byte, startByte int64) error {
+	if err := f.writeAt(data, startByte); err != nil {
+		return err
+	}
+	return f.handle.Sync()
+}
+
+// writeHeader makes the file durably empty, whatever bytes follow the header.
+func (f *logFile) writeHeader() error {
+	f.salt = rand.Uint32()
+	return f.writeDurably(f.encodeHeader(fileHeaderSize), 0)
+}
+
+// appendRuns makes runs durable at the checkpoint, and advances it. After an error, nothing more may be appended.
+func (f *logFile) appendRuns(runs []byte) error {
+	end := f.checkpoint + int64(len(runs))
+	shouldFill := end > f.size.Load() && len(runs) < maxFilledWriteSize
+	err := f.writeAt(runs, f.checkpoint)
+	if err == nil && shouldFill {
+		zeros := bufferpool.Get(int(min(end, maxFillSize)))
+		clear(zeros)
+		err = f.writeAt(zeros, end)
+		bufferpool.Put(zeros)
+	}
 	if err != nil {
 		return err
 	}
-	return handle.Sync()
+	if err := f.handle.Sync(); err != nil {
+		return err
+	}
+	return f.writeCheckpoint(end)
 }
 
-// writeRecords makes records durable, after which the file holds length records.
-func (f *shardFile) writeRecords(records []byte, startByte int64, length uint32) error {
-	if err := f.writeDurably(records, startByte); err != nil || !f.hasHeader || length <= f.checkpoint {
+// writeCheckpoint must follow a sync, so that the checkpoint never overstates, and needs no sync of its own. Slots
+// alternate, so that a failed write leaves one valid.
+func (f *logFile) writeCheckpoint(checkpoint int64) error {
+	if err := f.writeAt(f.encodeHeader(checkpoint)[:slotSize], f.nextSlot*slotSize); err != nil {
 		return err
 	}
-	// The checkpoint follows the sync, so it never overstates, and needs no sync of its own. Slots alternate, so that
-	// a failed write leaves one valid.
-	slot := f.encodeHeader(length)[fileHeaderSize-slotSize:]
-	if _, err := (*f.handle.Load()).WriteAt(slot, fileIdentitySize+f.nextSlot*slotSize); err != nil {
-		return err
-	}
-	f.checkpoint, f.nextSlot = length, 1-f.nextSlot
+	f.checkpoint, f.nextSlot = checkpoint, 1-f.nextSlot
 	return nil
 }
 
-// readAt returns the number of bytes that it could read into buffer. It fails only if the file is closed.
-func (f *shardFile) readAt(buffer []byte, startByte int64) (int, error) {
-	if handle := f.handle.Load(); handle != nil {
-		if count, err := (*handle).ReadAt(buffer, startByte); err == nil || f.handle.Load() != nil {
-			return count, nil
-		}
+// readAt returns the number of bytes that it could read into buffer. It fails only if the file is closed, after which
+// its bytes may belong to another file.
+func (f *logFile) readAt(buffer []byte, startByte int64) (int, error) {
+	count, _ := f.handle.ReadAt(buffer, startByte) // The caller treats a short read as damage.
+	if f.isClosed.Load() {
+		return 0, failure.Errorf(failure.Unavailable, "%s was closed during a read", f.id.formatName())
 	}
-	return 0, failure.Errorf(failure.Unavailable, "file of shard %d was closed during a read", f.shard)
+	return count, nil
 }
 
-// recoverRecords opens the file, if it exists, and returns the index of its records, all of which are then durable.
-// firstDamage is the offset from which they need repair. After an error the call can be repeated.
-func (f *shardFile) recoverRecords() (index recordIndex, firstDamage uint32, err error) {
-	f.close()
-	handle, err := f.fs.Open(formatFileName(f.shard))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, noDamage, nil
-	} else if err != nil {
-		return nil, 0, err
+func (f *logFile) close() {
+	if !f.isClosed.Swap(true) {
+		_ = f.handle.Close() // Every acknowledged byte is already synced.
 	}
-	f.handle.Store(&handle)
-	size, err := handle.Size()
-	if err != nil {
-		return nil, 0, err
-	}
-	f.size.Store(size)
-	reader := bufio.NewReaderSize(io.NewSectionReader(handle, 0, size), 64<<10)
-	if _, err := io.ReadFull(reader, f.scratch[:]); err == nil {
-		if err := f.decodeHeader(f.scratch[:]); err != nil {
-			return nil, 0, err
-		}
-	}
-	index, firstDamage = f.scanRecords(reader, size)
-	if !f.hasHeader {
-		firstDamage = 0
-	}
-	// After a failed sync, the page cache can hold bytes that no later sync writes. Writing them again makes them dirty.
-	from := f.checkpoint
-	if from == unknownLength {
-		from = 0
-	}
-	for length := index.getLength(); from < length; {
-		to := index.getChunkEnd(from, length)
-		startByte := index.getStartByte(from)
-		records := make([]byte, index.getStartByte(to)-startByte)
-		if _, err := handle.ReadAt(records, startByte); err != nil {
-			return nil, 0, err
-		}
-		if err := f.writeRecords(records, startByte, to); err != nil {
-			return nil, 0, err
-		}
-		from = to
-	}
-	return index, firstDamage, nil
-}
-
-// scanRecords indexes records up to a torn tail or an unreadable record prefix. The remaining bytes stay in the file:
-// they can only be overwritten by the records of which they are fragments.
-func (f *shardFile) scanRecords(reader *bufio.Reader, fileSize int64) (index recordIndex, firstDamage uint32) {
-	firstDamage = noDamage
-	var encoded []byte
-	for offset := uint32(0); ; offset++ {
-		prefix, _ := reader.Peek(recordPrefixSize) // A short result does not parse.
-		size, header, ok := parseRecordPrefix(prefix, row.Position{Shard: f.shard, Offset: offset})
-		if !ok || size > fileSize-index.getStartByte(offset) {
-			return index, firstDamage
-		}
-		encoded = slices.Grow(encoded[:0], int(size))[:size]
-		if _, err := io.ReadFull(reader, encoded); err != nil {
-			return index, firstDamage
-		}
-		if !hasValidBody(encoded) {
-			if f.hasHeader && offset >= f.checkpoint {
-				return index, firstDamage
-			}
-			firstDamage = min(firstDamage, offset)
-		}
-		index = index.appendEntry(f.shard, header, len(encoded))
-	}
-}
-
-func (f *shardFile) close() {
-	if handle := f.handle.Swap(nil); handle != nil {
-		_ = (*handle).Close() // Every acknowledged byte is already synced.
-	}
-}
-
-func (f *shardFile) remove() error {
-	f.close()
-	if err := f.fs.Remove(formatFileName(f.shard)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

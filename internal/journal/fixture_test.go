@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -18,6 +18,7 @@ import (
 	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/journal/journaltest"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/vfs"
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
@@ -198,9 +199,43 @@ func (f *fixture) restartOnEmptyDisk(ids ...row.NodeID) {
 	}
 }
 
-// getRecordStart returns the file position of the record at offset.
-func (f *fixture) getRecordStart(offset int) int64 {
-	return int64(journal.FileHeaderSize + offset*journal.RecordHeaderSize + len(slices.Concat(f.batches[:offset]...)))
+func (f *fixture) listLogFiles(id row.NodeID) (paths []string) {
+	names, err := f.Nodes[id].FS.List("journals")
+	f.expectCode(err, "")
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			paths = append(paths, "journals/"+name)
+		}
+	}
+	return paths
+}
+
+func (f *fixture) getLogSize(id row.NodeID) (size int64) {
+	for _, name := range f.listLogFiles(id) {
+		content, err := vfs.ReadFile(f.Nodes[id].FS, name)
+		f.expectCode(err, "")
+		size += int64(len(content))
+	}
+	return size
+}
+
+// findRecord returns the file and position of the node's first copy of the record at offset.
+func (f *fixture) findRecord(id row.NodeID, offset int) (name string, start int64) {
+	f.Helper()
+	for _, name := range f.listLogFiles(id) {
+		content, _ := vfs.ReadFile(f.Nodes[id].FS, name)
+		if position := bytes.Index(content, f.batches[offset]); position >= 0 {
+			return name, int64(position - journal.RecordHeaderSize)
+		}
+	}
+	f.Fatalf("node %d has no record at offset %d", id, offset)
+	return "", 0
+}
+
+func (f *fixture) removeLogFiles(id row.NodeID) {
+	for _, name := range f.listLogFiles(id) {
+		f.expectCode(f.Nodes[id].FS.Remove(name), "")
+	}
 }
 
 func (f *fixture) flipByte(id row.NodeID, name string, position int64) {
@@ -214,12 +249,20 @@ func (f *fixture) flipByte(id row.NodeID, name string, position int64) {
 	f.expectCode(err, "")
 }
 
-func (f *fixture) damageBody(id row.NodeID, offset int) {
-	f.flipByte(id, journal.FormatFileName(f.shard.ID), f.getRecordStart(offset+1)-1)
+// damageRecord flips the byte at position, relative to the start of the record at offset.
+func (f *fixture) damageRecord(id row.NodeID, offset, position int) {
+	name, start := f.findRecord(id, offset)
+	f.flipByte(id, name, start+int64(position))
 }
 
+func (f *fixture) damageBody(id row.NodeID, offset int) {
+	f.damageRecord(id, offset, journal.RecordHeaderSize+len(f.batches[offset])-1)
+}
+
+// truncateFile truncates the file that holds the first record.
 func (f *fixture) truncateFile(id row.NodeID, size int64) {
-	file, err := f.Nodes[id].FS.Open(journal.FormatFileName(f.shard.ID))
+	name, _ := f.findRecord(id, 0)
+	file, err := f.Nodes[id].FS.Open(name)
 	f.expectCode(err, "")
 	f.expectCode(file.Truncate(size), "")
 }

@@ -13,46 +13,90 @@ import (
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
-const testShard = 7
+const (
+	testShard        = 7
+	testFile  fileID = 1<<fileCounterBits + 1
+)
 
-// encodeTestFile returns a file of three records, all within its checkpoint.
+// encodeTestFile returns a file that is within its checkpoint. It has two runs of testShard, with three records in
+// all, and between them one of another shard.
 func encodeTestFile() []byte {
-	content := (&shardFile{shard: testShard}).encodeHeader(3)
-	for offset := range uint32(3) {
-		batch := make([]byte, row.BatchHeaderSize+5*offset)
-		batch[0] = 1
-		content = appendRecord(content, row.Position{Shard: testShard, Offset: offset}, batch)
+	file := &logFile{id: testFile, salt: 5}
+	content := make([]byte, fileHeaderSize)
+	for _, header := range []runHeader{{testShard, 0, 2, 0}, {testShard + 1, 0, 1, 0}, {testShard, 2, 3, 0}} {
+		start := len(content)
+		content = append(content, make([]byte, runHeaderSize)...)
+		for offset := header.from; offset < header.to; offset++ {
+			batch := make([]byte, row.BatchHeaderSize+5*offset)
+			batch[0] = 1
+			content = appendRecord(content, row.Position{Shard: header.shard, Offset: offset}, batch)
+		}
+		header.size = len(content) - start - runHeaderSize
+		header.encode(content[start:], file.salt)
 	}
+	copy(content, file.encodeHeader(int64(len(content))))
 	return content
 }
 
-func storeTestFile(t *testing.T, shard row.ShardID, content []byte) *shardFile {
+func storeTestFile(t *testing.T, id fileID, content []byte) vfs.FS {
 	fileSystem := memfs.New()
-	if err := errors.Join(fileSystem.MakeDirectory(directory), vfs.WriteFileAtomically(fileSystem, formatFileName(shard), content)); err != nil {
+	if err := errors.Join(fileSystem.MakeDirectory(directory), vfs.WriteFileAtomically(fileSystem, id.formatName(), content)); err != nil {
 		t.Fatal(err)
 	}
-	return &shardFile{fs: fileSystem, shard: shard}
+	return fileSystem
+}
+
+func recoverTestFile(fileSystem vfs.FS, id fileID) (shards map[row.ShardID]*recoveredShard, isWhole bool, err error) {
+	handle, err := fileSystem.Open(id.formatName())
+	if err != nil {
+		return nil, false, err
+	}
+	found := recovery{shards: map[row.ShardID]*recoveredShard{}}
+	isWhole, err = found.readFile(newLogFile(id, handle))
+	return found.shards, isWhole, err
 }
 
 func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
 	original := encodeTestFile()
-	isWhole := func(shard row.ShardID, content []byte) bool {
-		file := storeTestFile(t, shard, content)
-		index, firstDamage, err := file.recoverRecords()
+	countWholeShards := func(id fileID, content []byte) (count int) {
+		shards, isWhole, err := recoverTestFile(storeTestFile(t, id, content), id)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return file.hasHeader && index.getLength() >= file.checkpoint && firstDamage == noDamage
+		for shardID, length := range map[row.ShardID]uint32{testShard: 3, testShard + 1: 1} {
+			if found := shards[shardID]; isWhole && found.getLength() >= found.knownLength && len(found.damaged) == 0 {
+				if count++; found.getLength() != length {
+					t.Errorf("shard %d counts as whole with %d records, expected %d", shardID, found.getLength(), length)
+				}
+			}
+		}
+		return count
 	}
-	if !isWhole(testShard, original) || isWhole(testShard+1, original) {
-		t.Error("expected the file to be whole under its own shard ID only")
+	if countWholeShards(testFile, original) != 2 || countWholeShards(testFile+1, original) != 0 {
+		t.Error("expected the file to be whole under its own ID only")
 	}
+	runEnd := 0 // of the latest run header
 	for position := range original {
+		if _, isRun := parseRunHeader(original[position:], 5); isRun {
+			runEnd = position + runHeaderSize
+		}
+		expectedCount := 1 // A damaged record affects only its own shard.
+		if position < max(fileHeaderSize, runEnd) {
+			expectedCount = 2 // The other slot, or the records, have the same information.
+		}
 		flipped := bytes.Clone(original)
 		flipped[position] ^= 1
-		isInSlot := position >= fileIdentitySize && position < fileHeaderSize // The other slot is still valid.
-		if isWhole(testShard, flipped) != isInSlot || isWhole(testShard, original[:position]) {
-			t.Errorf("a flip or truncation at byte %d was misjudged", position)
+		if countWholeShards(testFile, flipped) != expectedCount {
+			t.Errorf("a flip at byte %d was misjudged", position)
+		}
+		if countWholeShards(testFile, original[:position]) != 0 {
+			t.Errorf("a truncation at byte %d was misjudged", position)
+		}
+		// Zeros from a run header through its first record hide which shard was there.
+		copy(flipped, original)
+		clear(flipped[position:min(position+runHeaderSize+1, len(flipped))])
+		if position == runEnd-runHeaderSize && countWholeShards(testFile, flipped) != 0 {
+			t.Errorf("zeros at byte %d were misjudged", position)
 		}
 	}
 }
@@ -60,8 +104,8 @@ func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
 func TestNewerVersionIsRefused(t *testing.T) {
 	content := encodeTestFile()
 	content[4]++
-	binary.LittleEndian.PutUint32(content[20:], computeChecksum(content[:20]))
-	if _, err := Open(Config{FS: storeTestFile(t, testShard, content).fs}); !errors.Is(err, errUnsupportedVersion) {
+	binary.LittleEndian.PutUint32(content[slotSize-4:], computeChecksum(content[:slotSize-4]))
+	if _, err := Open(Config{FS: storeTestFile(t, testFile, content)}); !errors.Is(err, errUnsupportedVersion) {
 		t.Errorf("Open returned %v, expected an unsupported version", err)
 	}
 }
@@ -69,31 +113,39 @@ func TestNewerVersionIsRefused(t *testing.T) {
 func FuzzRecoverRecords(f *testing.F) {
 	f.Add(encodeTestFile())
 	f.Fuzz(func(t *testing.T, content []byte) {
-		file := storeTestFile(t, testShard, content)
-		index, firstDamage, err := file.recoverRecords()
-		if err != nil || len(index) == 0 {
+		fileSystem := storeTestFile(t, testFile, content)
+		shards, _, err := recoverTestFile(fileSystem, testFile)
+		if err != nil {
 			return
 		}
-		intactLength := min(firstDamage, index.getLength())
-		count, _ := measureRecords(content[fileHeaderSize:index.getStartByte(intactLength)], row.Position{Shard: testShard})
-		if count != intactLength {
-			t.Fatalf("%d of %d records that were recovered as intact are valid", count, intactLength)
-		}
-		if second, _, err := (&shardFile{fs: file.fs, shard: testShard}).recoverRecords(); err != nil || !reflect.DeepEqual(second, index) {
-			t.Fatalf("second recovery returned %v and error %v, expected %v", second, err, index)
+		second, _, err := recoverTestFile(fileSystem, testFile)
+		for id, found := range shards {
+			for index, at := range found.locations {
+				offset := uint32(index)
+				if count, _ := measureRecords(content[at.startByte:], row.Position{Shard: id, Offset: offset}); count == 0 && !found.damaged[offset] {
+					t.Fatalf("offset %d of shard %d was recovered as intact, and is invalid", offset, id)
+				}
+			}
+			if err != nil || !reflect.DeepEqual(second[id].recordIndex, found.recordIndex) {
+				t.Fatalf("second recovery returned %v and error %v, expected %v", second[id], err, found)
+			}
 		}
 	})
 }
 
 func FuzzDecodeMessage(f *testing.F) {
 	shard := catalog.Shard{ID: testShard, Group: 300, Replicas: []catalog.Replica{{Node: 1, Incarnation: 2}, {Node: 900, Incarnation: 1}}}
-	seed, _ := (&dataMessage{Shard: shard, Data: encodeTestFile()[fileHeaderSize:]}).AppendBinary(nil)
+	seed, _ := (&dataMessage{Shard: shard, Data: encodeTestFile()[fileHeaderSize+runHeaderSize:]}).AppendBinary(nil)
 	f.Add(seed)
-	f.Add(manifest{first: 1, last: 3, shards: []row.ShardID{5, 500}}.encode())
+	f.Add(shardList{first: 2, shards: []row.ShardID{5, 500}}.encode())
+	stored := manifest{first: 1, last: 3, files: []fileID{5, 500}}.encode()
+	f.Add(stored[:len(stored)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
+		decodeShardList(data)
 		_ = new(lengthMessage).UnmarshalBinary(data)
 		if decoded, err := decodeManifest(data); err == nil {
-			if second, err := decodeManifest(decoded.encode()); err != nil || !reflect.DeepEqual(second, decoded) {
+			encoded := decoded.encode()
+			if second, err := decodeManifest(encoded[:len(encoded)/2]); err != nil || !reflect.DeepEqual(second, decoded) {
 				t.Fatalf("manifest %+v was decoded again as %+v with error %v", decoded, second, err)
 			}
 		}

@@ -51,7 +51,7 @@ func (s *Store) handleAppend(ctx context.Context, request *dataMessage) (*length
 	if err != nil {
 		return nil, err
 	}
-	length, err := sequencer.appendBatch(ctx, request.Data)
+	length, err := sequencer.appendBatch(ctx, request.Data, request.BatchCounts)
 	return &lengthMessage{length}, err
 }
 
@@ -63,7 +63,7 @@ func (s *Store) handleReplicate(ctx context.Context, request *dataMessage) (*len
 	if r.sequencer != nil {
 		return nil, failure.Errorf(failure.InvalidRequest, "node %d is not a follower of shard %d", s.Self.Node, r.id)
 	}
-	length, err := r.acceptRecords(ctx, &request.Shard, request.Offset, request.Data)
+	length, err := r.acceptRecords(ctx, request.Offset, request.Data, request.getBatchCount(s.Self.Node))
 	return &lengthMessage{length}, err
 }
 
@@ -109,12 +109,9 @@ func (s *Store) handleFence(ctx context.Context, shard *catalog.Shard) (*fenceRe
 	response := &fenceResponse{IsTrusted: r.isTrusted}
 	if r.isTrusted {
 		response.Prefix = r.getAcknowledged()
-	} else if err = r.recoverFile(ctx); err == nil {
-		err = r.withFile(ctx, func() error {
-			index := r.getSynced()
-			response.Prefix, response.MayBeTruncated = index.getPrefix(index.getLength()), r.mayBeTruncated(shard)
-			return nil
-		})
+	} else if err = s.log.recoverFiles(ctx); err == nil {
+		index := r.getSynced()
+		response.Prefix, response.MayBeTruncated = index.getPrefix(index.getLength()), r.mayBeTruncated(shard, index.getLength())
 	}
 	response.IsDamaged = r.firstDamage.Load() < response.Prefix.Length
 	return response, err

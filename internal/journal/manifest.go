@@ -1,15 +1,11 @@
 package journal
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
-	"slices"
-	"sync"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
@@ -21,15 +17,17 @@ const (
 	manifestMagic = "TWJM"
 )
 
-// manifest records what a node has done on this disk, so that a file that was never created can be distinguished
+// manifest records what a node has done on this disk, so that a shard that was never written can be distinguished
 // from one that was lost.
 type manifest struct {
 	// Every incarnation from first to last used this disk. Both are 0 if none is known.
 	first, last catalog.Incarnation
 	// startCount is the number of calls of RecordStart up to the start of last.
 	startCount uint64
-	// shards lists the files that were created and not deleted, in ascending order.
-	shards []row.ShardID
+	// Runs that incarnations up to lastLoss synced may be missing. It keeps the evidence of a loss after the repair.
+	lastLoss catalog.Incarnation
+	// files lists the files that may hold acknowledged records.
+	files []fileID
 }
 
 // lostManifest explains no start, and so proves nothing about earlier incarnations.
@@ -44,7 +42,12 @@ func readManifest(fileSystem vfs.FS) (manifest, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return manifest{}, err
 	}
-	return decodeManifest(data)
+	// The file holds two copies, since without a manifest no shard is known to be complete.
+	stored, err := decodeManifest(data[:len(data)/2])
+	if err == nil && stored.startCount == lostManifest.startCount {
+		return decodeManifest(data[len(data)/2:])
+	}
+	return stored, err
 }
 
 func decodeManifest(data []byte) (manifest, error) {
@@ -58,10 +61,10 @@ func decodeManifest(data []byte) (manifest, error) {
 	reader := row.Reader{Rest: data[8:end]}
 	m := manifest{
 		first: catalog.Incarnation(reader.ReadUvarint()), last: catalog.Incarnation(reader.ReadUvarint()),
-		startCount: reader.ReadUvarint(),
+		startCount: reader.ReadUvarint(), lastLoss: catalog.Incarnation(reader.ReadUvarint()),
 	}
 	for len(reader.Rest) > 0 {
-		m.shards = append(m.shards, row.ShardID(reader.ReadUvarint()))
+		m.files = append(m.files, fileID(reader.ReadUvarint()))
 	}
 	if reader.Failed {
 		return lostManifest, nil
@@ -71,85 +74,28 @@ func decodeManifest(data []byte) (manifest, error) {
 
 func (m manifest) encode() []byte {
 	data := binary.LittleEndian.AppendUint32([]byte(manifestMagic), formatVersion)
-	for _, number := range []uint64{uint64(m.first), uint64(m.last), m.startCount} {
+	for _, number := range []uint64{uint64(m.first), uint64(m.last), m.startCount, uint64(m.lastLoss)} {
 		data = binary.AppendUvarint(data, number)
 	}
-	for _, shard := range m.shards {
-		data = binary.AppendUvarint(data, uint64(shard))
+	for _, id := range m.files {
+		data = binary.AppendUvarint(data, uint64(id))
 	}
-	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+	data = binary.LittleEndian.AppendUint32(data, computeChecksum(data))
+	return append(data, data...)
 }
 
 // advanceTo returns the manifest of a new incarnation. Incarnations that no recorded start explains used another disk.
 func (m manifest) advanceTo(incarnation catalog.Incarnation, startCount uint64) manifest {
 	if incarnation <= m.last || uint64(incarnation-m.last) > max(startCount-min(startCount, m.startCount), 1) {
-		m.first = incarnation
+		if m.first = incarnation; m.last == 0 {
+			m.lastLoss = incarnation - 1 // The list of their files is lost.
+		}
 	}
 	m.first, m.last, m.startCount = max(m.first, 1), incarnation, startCount
 	return m
 }
 
-// provesUnwritten reports whether the incarnation used this disk and acknowledged nothing for the shard.
-func (m manifest) provesUnwritten(shard row.ShardID, incarnation catalog.Incarnation) bool {
-	return m.first <= incarnation && incarnation <= m.last && !slices.Contains(m.shards, shard)
-}
-
-// manifestWriter updates the manifest. Concurrent updates share one write.
-type manifestWriter struct {
-	fs vfs.FS
-	// initial is the manifest as of Open.
-	initial   manifest
-	writeLock ioLock
-
-	mutex     sync.Mutex
-	isDurable map[row.ShardID]bool // has a key for each listed shard
-}
-
-// addShard durably lists a shard whose file has a durable header.
-func (w *manifestWriter) addShard(ctx context.Context, shard row.ShardID) error {
-	isDurable := func() bool {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		return w.isDurable[shard]
-	}
-	w.mutex.Lock()
-	w.isDurable[shard] = false
-	w.mutex.Unlock()
-	if err := w.writeLock.acquire(ctx); err != nil {
-		return err
-	}
-	defer w.writeLock.release()
-	if isDurable() {
-		return nil
-	}
-	return w.writeManifest()
-}
-
-// removeShard omits the shard from the next write. Until then, a restart finds it listed and deletes it again.
-func (w *manifestWriter) removeShard(shard row.ShardID) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	delete(w.isDurable, shard)
-}
-
-func (w *manifestWriter) writeManifest() error {
-	next := w.initial
-	w.mutex.Lock()
-	next.shards = slices.Sorted(maps.Keys(w.isDurable))
-	w.mutex.Unlock()
-	// Otherwise a power loss could keep the manifest and drop a file that it lists, which would look like a lost copy.
-	if err := w.fs.SyncDirectory(directory); err != nil {
-		return err
-	}
-	if err := vfs.WriteFileAtomically(w.fs, manifestName, next.encode()); err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, shard := range next.shards {
-		if _, isListed := w.isDurable[shard]; isListed {
-			w.isDurable[shard] = true
-		}
-	}
-	return nil
+// provesUse reports whether the incarnation used this disk.
+func (m *manifest) provesUse(incarnation catalog.Incarnation) bool {
+	return m.first <= incarnation && incarnation <= m.last
 }

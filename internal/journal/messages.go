@@ -54,11 +54,16 @@ type fetchRequest struct {
 	From, To uint32
 }
 
+// batchCounts is indexed like the replicas of a shard.
+type batchCounts [3]uint8
+
 // dataMessage carries one batch to the sequencer, or records from Offset on to a follower.
 type dataMessage struct {
 	Shard  catalog.Shard
 	Offset uint32
-	Data   []byte
+	// BatchCounts has, for each replica, the number of batches that the latest request stores on its node.
+	BatchCounts batchCounts
+	Data        []byte
 	// replicaStorage saves the allocation of Shard.Replicas.
 	replicaStorage [3]catalog.Replica
 }
@@ -69,7 +74,7 @@ func (m *dataMessage) AppendBinary(dst []byte) ([]byte, error) {
 	for _, replica := range m.Shard.Replicas {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(replica.Node)), uint64(replica.Incarnation))
 	}
-	return append(dst, m.Data...), nil
+	return append(append(dst, m.BatchCounts[:]...), m.Data...), nil
 }
 
 func (m *dataMessage) UnmarshalBinary(data []byte) error {
@@ -87,10 +92,20 @@ func (m *dataMessage) UnmarshalBinary(data []byte) error {
 		m.Shard.Replicas = append(m.Shard.Replicas,
 			catalog.Replica{Node: row.NodeID(readNumber(math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
 	}
-	if m.Data = reader.Rest; reader.Failed {
+	if reader.Failed || len(reader.Rest) < len(m.BatchCounts) {
 		return failure.Errorf(failure.Corrupt, "message of %d bytes has a malformed shard descriptor", len(data))
 	}
+	m.Data = reader.Rest[copy(m.BatchCounts[:], reader.Rest):]
 	return nil
+}
+
+func (m *dataMessage) getBatchCount(node row.NodeID) int {
+	for index, count := range m.BatchCounts {
+		if index < len(m.Shard.Replicas) && m.Shard.Replicas[index].Node == node {
+			return int(count)
+		}
+	}
+	return 0
 }
 
 // lengthMessage reports a committed or synced length.

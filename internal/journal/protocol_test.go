@@ -2,7 +2,6 @@ package journal_test
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,8 +27,8 @@ func TestAppendReadAndSeal(t *testing.T) {
 			f.expectCode(f.readLocal(id, 6), "")
 			f.expectCode(f.readLocal(id, 7), failure.Missing)
 			f.expectCode(f.readShard(f.Nodes[id].Client, 6), "")
-			if usage := f.Nodes[id].Store.GetUsage(); usage != (journal.Usage{Bytes: f.getRecordStart(6)}) {
-				f.Errorf("usage of node %d is %+v, expected %d bytes", id, usage, f.getRecordStart(6))
+			if usage := f.Nodes[id].Store.GetUsage(); usage != (journal.Usage{Bytes: f.getLogSize(id)}) {
+				f.Errorf("usage of node %d is %+v, expected %d bytes", id, usage, f.getLogSize(id))
 			}
 		}
 		f.expectCode(f.tryAppend(1), failure.Fenced)
@@ -248,7 +247,7 @@ func TestReconcileCreatesAndDeletes(t *testing.T) {
 			f.Helper()
 			node.Store.Reconcile(f.Current())
 			names, _ := node.FS.List("journals")
-			if slices.Contains(names, "1.journal") != expected || (node.Store.GetUsage().Bytes > 0) != expected {
+			if (len(f.listLogFiles(followerA)) == 1) != expected || (node.Store.GetUsage().Bytes > 0) != expected {
 				f.Fatalf("files are %v with usage %+v, expected the shard's file: %t", names, node.Store.GetUsage(), expected)
 			}
 		}
@@ -268,8 +267,8 @@ func TestReconcileCreatesAndDeletes(t *testing.T) {
 		_, err := f.Client.FenceReplica(f.Context(), followerA, f.shard)
 		f.expectCode(err, failure.Fenced)
 		f.expectCode(f.readLocal(followerA, 1), failure.Missing)
-		if names, _ := node.FS.List("journals"); len(names) != 1 {
-			f.Errorf("files after late messages are %v, expected only the manifest", names)
+		if names := f.listLogFiles(followerA); len(names) != 0 {
+			f.Errorf("files after late messages are %v, expected none", names)
 		}
 	})
 }

@@ -79,10 +79,16 @@ func (s *Store) handleFetch(ctx context.Context, request *fetchRequest) (*rpc.By
 
 func (s *Store) getReadableReplica(ctx context.Context, shard row.ShardID) (*replica, error) {
 	r := s.findReplica(shard)
-	if r == nil {
+	if r != nil && r.isTrusted {
+		return r, nil
+	}
+	if err := s.log.recoverFiles(ctx); err != nil {
+		return nil, err
+	}
+	if r = s.findReplica(shard); r == nil {
 		return nil, s.newMissingError(shard, 0)
 	}
-	return r, r.recoverFile(ctx)
+	return r, nil
 }
 
 func (s *Store) newMissingError(shard row.ShardID, offset uint32) error {
@@ -90,7 +96,7 @@ func (s *Store) newMissingError(shard row.ShardID, offset uint32) error {
 }
 
 // waitForSynced returns the durable records, after a short wait if there are fewer than length and more can arrive.
-func (r *replica) waitForSynced(ctx context.Context, length uint32) recordIndex {
+func (r *replica) waitForSynced(ctx context.Context, length uint32) storedRecords {
 	if r.getSynced().getLength() < length {
 		ctx, cancel := context.WithTimeout(ctx, inFlightTimeout)
 		defer cancel()
@@ -107,18 +113,30 @@ func (r *replica) waitForSynced(ctx context.Context, length uint32) recordIndex 
 
 // readChunk reads and verifies the records [from, to) of index into buffer's memory. If one is unreadable, it records
 // the damage, and returns the records before it with Corrupt.
-func (r *replica) readChunk(buffer []byte, index recordIndex, from, to uint32) ([]byte, error) {
+func (r *replica) readChunk(buffer []byte, index storedRecords, from, to uint32) ([]byte, error) {
 	startByte := index.getStartByte(from)
 	size := int(index.getStartByte(to) - startByte)
 	buffer = bufferpool.Grow(buffer[:0], size)[:size]
-	readSize, err := r.file.readAt(buffer, startByte)
-	if err != nil {
-		return nil, err
+	readSize := 0
+	for offset := from; offset < to; offset++ {
+		at, end := index.locations[offset], int(index.getStartByte(offset+1)-startByte)
+		// Adjacent records share one read.
+		for ; offset+1 < to && index.locations[offset+1] == (location{at.file, at.startByte + int64(end-readSize)}); offset++ {
+			end = int(index.getStartByte(offset+2) - startByte)
+		}
+		count, err := at.file.readAt(buffer[readSize:end], at.startByte)
+		if err != nil {
+			return nil, err
+		}
+		if readSize += count; readSize < end {
+			break
+		}
 	}
 	count, validSize := measureRecords(buffer[:readSize], r.getPosition(from))
-	if count == to-from && validSize == size {
+	if count == to-from {
 		return buffer, nil
 	}
+	index.locations[from+count].file.isDamaged.Store(true)
 	r.markDamaged(from + count)
 	return buffer[:validSize], newCorruptError(r.getPosition(from + count))
 }

@@ -3,6 +3,7 @@ package journal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -35,13 +36,20 @@ func appendRecord(dst []byte, position row.Position, batch []byte) []byte {
 // parseRecordPrefix checks that data starts with the prefix of the record at position, and returns the record's size.
 func parseRecordPrefix(data []byte, position row.Position) (size int64, header row.BatchHeader, ok bool) {
 	order := binary.LittleEndian
-	if len(data) < recordPrefixSize || order.Uint32(data) != computeChecksum(data[4:recordPrefixSize]) ||
-		position != (row.Position{Shard: row.ShardID(order.Uint64(data[8:])), Offset: order.Uint32(data[16:])}) {
+	if found, ok := peekPosition(data); !ok || found != position || order.Uint32(data) != computeChecksum(data[4:recordPrefixSize]) {
 		return 0, header, false
 	}
 	size = recordHeaderSize + int64(order.Uint32(data[20:]))
 	header, err := row.ParseBatchHeader(data[recordHeaderSize:])
 	return size, header, err == nil && size >= recordPrefixSize
+}
+
+// peekPosition returns the unverified position of the record at the start of data.
+func peekPosition(data []byte) (position row.Position, ok bool) {
+	if len(data) < recordPrefixSize {
+		return position, false
+	}
+	return row.Position{Shard: row.ShardID(binary.LittleEndian.Uint64(data[8:])), Offset: binary.LittleEndian.Uint32(data[16:])}, true
 }
 
 func hasValidBody(encoded []byte) bool {
@@ -88,6 +96,32 @@ func newCorruptError(position row.Position) error {
 // recordIndex has one entry per record. It is append-only, so a copy of the slice is an immutable snapshot.
 type recordIndex []indexEntry
 
+// storedRecords is an immutable snapshot of a replica's durable records.
+type storedRecords struct {
+	recordIndex
+	locations []location // by offset
+}
+
+// withRun returns the snapshot that follows the write of a run, whose first record is at start. The run must not leave
+// a gap. It replaces the records that it repeats.
+func (s storedRecords) withRun(written run, start location) *storedRecords {
+	if written.from < s.getLength() {
+		s.locations = slices.Clone(s.locations)
+	}
+	for offset := written.from; offset < written.index.getLength(); offset++ {
+		at := location{start.file, start.startByte + written.index.getStartByte(offset) - written.index.getStartByte(written.from)}
+		if int(offset) < len(s.locations) {
+			s.locations[offset] = at
+		} else {
+			s.locations = append(s.locations, at)
+		}
+	}
+	if len(written.index) > len(s.recordIndex) {
+		s.recordIndex = written.index
+	}
+	return &s
+}
+
 // indexEntry describes the records up to and including one offset.
 type indexEntry struct {
 	prefix  catalog.Prefix
@@ -103,10 +137,10 @@ func (x recordIndex) getPrefix(length uint32) catalog.Prefix {
 	return x[length-1].prefix
 }
 
-// getStartByte returns the file position of the record at offset, which is the same on every replica.
+// getStartByte returns the total size of the records before offset.
 func (x recordIndex) getStartByte(offset uint32) int64 {
 	if offset == 0 {
-		return fileHeaderSize
+		return 0
 	}
 	return x[offset-1].endByte
 }

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -32,102 +31,43 @@ func (s *Store) Restore(ctx context.Context, shard *catalog.Shard) error {
 	return nil
 }
 
-// recoverFile indexes the file that an earlier process left, unless that is done.
-func (r *replica) recoverFile(ctx context.Context) error {
-	if !r.needsRecovery.Load() {
-		return nil
-	}
-	return r.withFile(ctx, func() error {
-		if !r.needsRecovery.Load() {
-			return nil
-		}
-		index, firstDamage, err := r.file.recoverRecords()
-		if err != nil {
-			return fmt.Errorf("recover %s: %w", formatFileName(r.id), err)
-		}
-		r.synced.Store(&index)
-		if len(index) > 0 {
-			r.markDamaged(firstDamage)
-		}
-		r.needsRecovery.Store(false)
-		return nil
-	})
-}
-
-// mayBeTruncated reports whether the replica may have acknowledged more records than it has. It needs fileLock.
-func (r *replica) mayBeTruncated(shard *catalog.Shard) bool {
-	switch {
-	case r.isTrusted:
-		return false
-	case r.file.hasHeader:
-		return r.getSynced().getLength() < r.file.checkpoint
-	}
+// mayBeTruncated reports whether an untrusted replica, after recovery, may have acknowledged more than length records.
+func (r *replica) mayBeTruncated(shard *catalog.Shard, length uint32) bool {
 	named, _ := shard.GetReplica(r.store.Self.Node)
-	return !r.store.manifest.initial.provesUnwritten(r.id, named.Incarnation)
+	log := &r.store.log
+	isSameDisk := log.manifest.provesUse(named.Incarnation) || r.evidence.origin == named.Incarnation
+	mayHaveLostRuns := named.Incarnation <= log.manifest.lastLoss && !log.initialShardList.provesUnwritten(r.id, named.Incarnation)
+	return !isSameDisk || mayHaveLostRuns || length < r.evidence.knownLength
 }
 
-// copyPrefix fences the replica, and fetches from its peers whatever it cannot read of the first length records. It
-// returns the length that is then readable.
+// copyPrefix fences the replica, and makes it hold the first length records. It returns the length that is then
+// readable. It also writes the intact records that follow a damaged one again, since recovery may not find them.
 func (r *replica) copyPrefix(ctx context.Context, shard *catalog.Shard, length uint32) (uint32, error) {
 	r.fence("it is being sealed")
-	if err := r.recoverFile(ctx); err != nil {
-		return 0, err
+	if _, err := r.store.getReadableReplica(ctx, r.id); err != nil {
+		return 0, failure.Errorf(failure.Unavailable, "copy shard %d: %w", r.id, err)
 	}
 	firstDamage := r.firstDamage.Load()
 	offset := min(firstDamage, r.getSynced().getLength(), length)
-	if offset == length {
-		return length, nil
-	}
-	peers := r.store.client.newFetcher(bulkFetchMethod, shard, r.store.Self.Node)
-	for {
-		var err error
-		if offset, err = r.skipReadable(offset, length); err != nil {
-			return offset, err
-		}
-		if offset == length {
-			break
-		}
-		records, err := peers.fetchRecords(ctx, offset, length)
+	for replicas := r.store.client.newFetcher(bulkFetchMethod, shard, 0); offset < length; {
+		records, err := replicas.fetchRecords(ctx, offset, length)
 		if err != nil {
 			return offset, err
 		}
-		if err := r.withFile(ctx, func() error { return r.storeCopy(shard, &offset, records) }); err != nil {
+		if err := r.storeCopy(ctx, &offset, records); err != nil {
 			return offset, err
 		}
-	}
-	if firstDamage < length {
-		// Whatever damaged the records may also have damaged the header.
-		if err := r.withFile(ctx, func() error { r.isPrepared = false; return r.prepareFile(shard) }); err != nil {
-			return 0, err
+		// Damage below firstDamage that was found meanwhile is kept.
+		if firstDamage < offset && r.firstDamage.CompareAndSwap(firstDamage, offset) {
+			firstDamage = offset
 		}
-		// Records from length on have not been verified. Damage below firstDamage that was found meanwhile is kept.
-		r.firstDamage.CompareAndSwap(firstDamage, length)
 	}
 	return length, nil
 }
 
-// skipReadable returns the first offset in [from, to) whose record is absent or damaged, or else to.
-func (r *replica) skipReadable(from, to uint32) (uint32, error) {
-	var buffer []byte
-	index := r.getSynced()
-	for to = min(to, index.getLength()); from < to; {
-		end := index.getChunkEnd(from, to)
-		var err error
-		if buffer, err = r.readChunk(buffer, index, from, end); failure.GetCode(err) == failure.Corrupt {
-			count, _ := measureRecords(buffer, r.getPosition(from))
-			return from + count, nil
-		} else if err != nil {
-			return from, err
-		}
-		from = end
-	}
-	return from, nil
-}
-
-// storeCopy writes the records that start at *offset, and advances it. A record has the same bytes and position on
-// every replica, so overwriting is safe, also against a crash. It needs fileLock.
-func (r *replica) storeCopy(shard *catalog.Shard, offset *uint32, records []byte) error {
-	index, end := slices.Clip(r.getSynced()), *offset
+// storeCopy writes the records that start at *offset, and advances it. They replace any earlier copies.
+func (r *replica) storeCopy(ctx context.Context, offset *uint32, records []byte) error {
+	index, end := slices.Clip(r.getSynced().recordIndex), *offset
 	err := visitRecords(records, r.getPosition(end), func(next record) error {
 		if end++; next.position.Offset == index.getLength() {
 			index = index.appendEntry(r.id, next.header, len(next.encoded))
@@ -135,7 +75,7 @@ func (r *replica) storeCopy(shard *catalog.Shard, offset *uint32, records []byte
 		return nil
 	})
 	if err == nil {
-		err = r.writeRecords(shard, records, index.getStartByte(*offset), index)
+		err = r.store.log.writeCopy(ctx, run{replica: r, from: *offset, index: index[:end]}, records)
 	}
 	if err == nil {
 		*offset = end
@@ -168,7 +108,7 @@ func (r *replica) repairForRead(ctx context.Context, shard *catalog.Shard, lengt
 		if err != nil {
 			return err
 		}
-		if _, err := r.acceptRecords(ctx, shard, from, records); err != nil {
+		if _, err := r.acceptRecords(ctx, from, records, 1); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package journal
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +16,9 @@ import (
 const (
 	// maxUnsyncedBytes is the backlog of a slow disk at which appends wait.
 	maxUnsyncedBytes = 32 << 20
-	// maxIdleBufferSize bounds the memory that an idle replica keeps for reuse.
-	maxIdleBufferSize = 256 << 10
 	// reorderTimeout is how long a follower waits for a message that a later one has overtaken.
 	reorderTimeout = 200 * time.Millisecond
+	noDamage       = math.MaxUint32
 )
 
 // replica is this node's copy of one shard. This file has its append path.
@@ -30,31 +30,26 @@ type replica struct {
 	isTrusted bool
 
 	// Readers use these without a lock.
-	synced        atomic.Pointer[recordIndex] // the durable records
-	firstDamage   atomic.Uint32               // records from this offset on may be unreadable
-	needsRecovery atomic.Bool
+	synced      atomic.Pointer[storedRecords]
+	firstDamage atomic.Uint32 // records from this offset on may be unreadable
 
-	fileLock   ioLock // guards the next three fields; acquired before mutex
-	file       shardFile
-	isPrepared bool // the file has a header and is in the manifest
-	isClosed   bool
+	evidence evidence // immutable after recovery
+	// The goroutine that flushes the log owns these.
+	hasFailedWrite, isListed bool
 
 	mutex    sync.Mutex // never held during I/O
 	accepted recordIndex
-	// buffer holds the last accepted records, among them all that are not synced. Its bytes are not modified while a
-	// flush or a sender runs.
-	buffer []byte
 	// acknowledgedLength is the synced length, as of the fence if there is one.
 	acknowledgedLength uint32
-	refusal            error // why the replica takes no more appends
-	isFlushing         bool
-	progress           condition  // accepted, acknowledgedLength or refusal changed
+	refusal            error      // why the replica takes no more appends
+	progress           condition  // acknowledgedLength or refusal changed
+	arrival            condition  // accepted or refusal changed
 	sequencer          *sequencer // nil on followers
 }
 
 func newReplica(store *Store, id row.ShardID, isTrusted bool) *replica {
-	r := &replica{store: store, id: id, isTrusted: isTrusted, fileLock: newIOLock(), file: shardFile{fs: store.FS, shard: id}}
-	r.synced.Store(new(recordIndex))
+	r := &replica{store: store, id: id, isTrusted: isTrusted}
+	r.synced.Store(new(storedRecords))
 	r.firstDamage.Store(noDamage)
 	if !isTrusted {
 		r.refusal = r.newFencedError("the node has restarted")
@@ -62,7 +57,7 @@ func newReplica(store *Store, id row.ShardID, isTrusted bool) *replica {
 	return r
 }
 
-func (r *replica) getSynced() recordIndex { return *r.synced.Load() }
+func (r *replica) getSynced() storedRecords { return *r.synced.Load() }
 
 func (r *replica) getPosition(offset uint32) row.Position {
 	return row.Position{Shard: r.id, Offset: offset}
@@ -83,7 +78,8 @@ func (r *replica) fenceLocked(cause string) {
 	if r.refusal != nil {
 		return
 	}
-	r.refusal, r.buffer = r.newFencedError(cause), nil
+	r.refusal = r.newFencedError(cause)
+	r.arrival.broadcast()
 	r.progress.broadcast()
 	if r.sequencer != nil {
 		r.sequencer.stopLocked()
@@ -99,41 +95,6 @@ func (r *replica) getAcknowledged() catalog.Prefix {
 
 func (r *replica) getEndByteLocked() int64 { return r.accepted.getStartByte(r.accepted.getLength()) }
 
-// getBufferedLocked returns the records [from, to), or nil if they have left the buffer.
-func (r *replica) getBufferedLocked(from, to uint32) []byte {
-	bufferStart := r.getEndByteLocked() - int64(len(r.buffer))
-	if r.accepted.getStartByte(from) < bufferStart {
-		return nil
-	}
-	return r.buffer[r.accepted.getStartByte(from)-bufferStart : r.accepted.getStartByte(to)-bufferStart]
-}
-
-// growBuffer makes room for size more bytes. A busy buffer is consumed from its front, so with the growth factor of
-// append each byte would be allocated five times.
-func growBuffer(buffer []byte, size int) []byte {
-	if size += len(buffer); size > cap(buffer) {
-		return append(make([]byte, 0, size+min(3*size, maxUnsentBytes)), buffer...)
-	}
-	return buffer
-}
-
-// trimBufferLocked drops the records that neither the disk nor a follower needs from memory.
-func (r *replica) trimBufferLocked() {
-	startByte, isShared := r.accepted.getStartByte(r.acknowledgedLength), r.isFlushing
-	if r.sequencer != nil {
-		startByte = max(min(startByte, r.sequencer.getUnsentByteLocked()), startByte-maxUnsentBytes)
-		isShared = isShared || r.sequencer.isSendingLocked()
-	}
-	switch size := int(r.getEndByteLocked() - startByte); {
-	case size == 0 && cap(r.buffer) > maxIdleBufferSize:
-		r.buffer = nil
-	case size == 0 && !isShared:
-		r.buffer = r.buffer[:0]
-	case size > 0 && size < len(r.buffer), len(r.buffer) > maxIdleBufferSize/2 && size == 0:
-		r.buffer = r.buffer[len(r.buffer)-size:]
-	}
-}
-
 // waitForCapacityLocked returns once the replica can accept more records.
 func (r *replica) waitForCapacityLocked(ctx context.Context) error {
 	for r.refusal == nil && r.getEndByteLocked()-r.accepted.getStartByte(r.acknowledgedLength) > maxUnsyncedBytes {
@@ -146,7 +107,7 @@ func (r *replica) waitForCapacityLocked(ctx context.Context) error {
 
 // acceptRecords appends, as a follower, the records that start at offset from, and returns their end once they are
 // synced. Repeated records are skipped, since an offset has one possible content.
-func (r *replica) acceptRecords(ctx context.Context, shard *catalog.Shard, from uint32, records []byte) (uint32, error) {
+func (r *replica) acceptRecords(ctx context.Context, from uint32, records []byte, batchCount int) (uint32, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.waitForCapacityLocked(ctx); err != nil {
@@ -156,7 +117,7 @@ func (r *replica) acceptRecords(ctx context.Context, shard *catalog.Shard, from 
 		reorderCtx, cancel := context.WithTimeout(ctx, reorderTimeout)
 		defer cancel()
 		for r.refusal == nil && from > r.accepted.getLength() {
-			if r.progress.wait(reorderCtx, &r.mutex) != nil {
+			if r.arrival.wait(reorderCtx, &r.mutex) != nil {
 				return 0, failure.Errorf(failure.Unavailable, "shard %d lacks the records before offset %d", r.id, from)
 			}
 		}
@@ -164,22 +125,20 @@ func (r *replica) acceptRecords(ctx context.Context, shard *catalog.Shard, from 
 			return 0, r.refusal
 		}
 	}
-	end := from
+	end, index := from, r.accepted
 	err := visitRecords(records, r.getPosition(from), func(next record) error {
-		if end++; next.position.Offset == r.accepted.getLength() {
-			r.buffer = append(growBuffer(r.buffer, len(next.encoded)), next.encoded...)
-			r.accepted = r.accepted.appendEntry(r.id, next.header, len(next.encoded))
+		if end++; next.position.Offset == index.getLength() {
+			index = index.appendEntry(r.id, next.header, len(next.encoded))
 		}
 		return nil
 	})
-	r.progress.broadcast()
-	if !r.isFlushing && r.hasUnsyncedLocked() {
-		// Flushing here saves a goroutine switch. Records that arrive meanwhile must not delay this response.
-		r.isFlushing = true
-		r.flushLocked(shard)
-		r.isFlushing = false
-		r.trimBufferLocked()
-		r.startFlushLocked(shard)
+	if len(index) > len(r.accepted) {
+		startByte := index.getStartByte(from)
+		if r.acceptLocked(index, records[r.getEndByteLocked()-startByte:index.getStartByte(end)-startByte], batchCount) {
+			r.mutex.Unlock()
+			r.store.log.flushOnce()
+			r.mutex.Lock()
+		}
 	}
 	for err == nil && r.acknowledgedLength < end {
 		if err = r.refusal; err == nil {
@@ -189,88 +148,38 @@ func (r *replica) acceptRecords(ctx context.Context, shard *catalog.Shard, from 
 	return end, err
 }
 
-func (r *replica) hasUnsyncedLocked() bool {
-	return r.refusal == nil && r.acknowledgedLength < r.accepted.getLength()
+// acceptLocked passes records, with which index extends accepted, to the log. The result is that of addRun.
+func (r *replica) acceptLocked(index recordIndex, records []byte, batchCount int) (shouldFlush bool) {
+	shouldFlush, err := r.store.log.addRun(run{replica: r, from: r.accepted.getLength(), index: index, batchCount: batchCount}, records)
+	if r.accepted = index; err != nil {
+		r.fenceLocked(err.Error())
+	}
+	r.arrival.broadcast()
+	return shouldFlush
 }
 
-// startFlushLocked starts a goroutine that flushes until every accepted record is synced, unless one is running.
-func (r *replica) startFlushLocked(shard *catalog.Shard) {
-	if r.isFlushing || !r.hasUnsyncedLocked() {
+// finishWrite receives the outcome of a run whose first record is at start.
+func (r *replica) finishWrite(written run, start location, err error) {
+	if err == nil {
+		r.synced.Store(r.getSynced().withRun(written, start))
+	}
+	if written.result != nil {
+		written.result <- err
 		return
 	}
-	r.isFlushing = true
-	r.store.goroutines.Go(func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for r.hasUnsyncedLocked() {
-			r.flushLocked(shard)
-			r.isFlushing = r.hasUnsyncedLocked()
-			r.trimBufferLocked()
-		}
-	})
-}
-
-// flushLocked makes all accepted records durable with one sync. It releases the mutex meanwhile.
-func (r *replica) flushLocked(shard *catalog.Shard) {
-	index := r.accepted
-	records, startByte := r.getBufferedLocked(r.acknowledgedLength, index.getLength()), index.getStartByte(r.acknowledgedLength)
-	r.mutex.Unlock()
-	err := r.withFile(r.store.ctx, func() error { return r.writeRecords(shard, records, startByte, index) })
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if err != nil {
-		// What a failed write or sync left on disk is unknown, so nothing may be appended after it.
+		r.hasFailedWrite = true
 		r.fenceLocked(err.Error())
 	}
 	if r.refusal != nil {
 		return
 	}
-	r.acknowledgedLength = index.getLength()
+	r.acknowledgedLength = written.index.getLength()
 	r.progress.broadcast()
 	if r.sequencer != nil {
 		r.sequencer.advanceCommitLocked()
+		r.sequencer.trimBufferLocked()
 	}
-}
-
-// withFile runs operation under fileLock, unless the file is closed.
-func (r *replica) withFile(ctx context.Context, operation func() error) error {
-	if err := r.fileLock.acquire(ctx); err != nil {
-		return fmt.Errorf("wait for the file of shard %d: %w", r.id, err)
-	}
-	defer r.fileLock.release()
-	if r.isClosed {
-		return failure.Errorf(failure.Unavailable, "file of shard %d is closed", r.id)
-	}
-	return operation()
-}
-
-// prepareFile creates the file and lists it in the manifest, which must precede any acknowledgement. It needs fileLock.
-func (r *replica) prepareFile(shard *catalog.Shard) error {
-	if r.isPrepared {
-		return nil
-	}
-	if !r.file.hasHeader && r.mayBeTruncated(shard) {
-		r.file.checkpoint = unknownLength // The evidence of the loss must outlast the repair.
-	}
-	err := r.file.writeHeader()
-	if err == nil {
-		err = r.store.manifest.addShard(r.store.ctx, r.id)
-	}
-	r.isPrepared = err == nil
-	return r.store.reportWriteError(r.id, err)
-}
-
-// writeRecords makes records durable, and publishes index, which includes them. It needs fileLock.
-func (r *replica) writeRecords(shard *catalog.Shard, records []byte, startByte int64, index recordIndex) error {
-	if err := r.prepareFile(shard); err != nil {
-		return err
-	}
-	startTime := time.Now()
-	if err := r.file.writeRecords(records, startByte, index.getLength()); err != nil {
-		return r.store.reportWriteError(r.id, err)
-	}
-	r.store.syncSeconds.Observe(time.Since(startTime).Seconds())
-	if len(index) > len(r.getSynced()) {
-		r.synced.Store(&index)
-	}
-	return nil
 }

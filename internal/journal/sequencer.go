@@ -3,18 +3,21 @@ package journal
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 )
 
 const (
-	// maxSenderCount is the number of messages in flight to one follower. Further records share the next message.
-	maxSenderCount = 3
+	// With busySenderCount messages in flight to a follower, further records share one message per sendInterval, up to
+	// maxSenderCount messages. To wait for a reply instead would miss every other sync of a slow follower.
+	busySenderCount = 3
+	maxSenderCount  = 32
+	sendInterval    = 10 * time.Millisecond
 	// maxUnsentBytes bounds the synced records kept in memory for a slow follower. Older ones are read from the file.
 	maxUnsentBytes = 4 << 20
 )
@@ -28,6 +31,11 @@ type sequencer struct {
 	ctx       context.Context // ends at the local fence
 	cancel    context.CancelFunc
 
+	// buffer holds the last accepted records, among them all that are not synced. Its memory, from bufferpool, starts
+	// at storage.
+	buffer, storage []byte
+	batchCounts     batchCounts // of the latest append
+
 	committedLength uint32
 	commit          condition // committedLength or the local refusal changed
 }
@@ -38,6 +46,7 @@ type follower struct {
 	acknowledgedLength, sentLength uint32
 	senderCount                    int
 	retryDelay                     time.Duration // 0 unless the last call failed
+	senderStartTime                time.Time     // of the latest sender
 	isFenced                       bool
 }
 
@@ -54,7 +63,7 @@ func getQuorum(shard *catalog.Shard) int { return len(shard.Replicas)/2 + 1 }
 
 // appendBatch assigns the next offset to batch, and returns once it is committed. An empty batch assigns nothing,
 // and waits for the batches before it.
-func (s *sequencer) appendBatch(ctx context.Context, batch []byte) (length uint32, err error) {
+func (s *sequencer) appendBatch(ctx context.Context, batch []byte, counts batchCounts) (length uint32, err error) {
 	var header row.BatchHeader
 	if len(batch) > 0 {
 		if header, err = row.ParseBatchHeader(batch); err != nil {
@@ -75,9 +84,13 @@ func (s *sequencer) appendBatch(ctx context.Context, batch []byte) (length uint3
 		return 0, failure.Errorf(failure.Unavailable, "sequencer of shard %d cannot reach a quorum of replicas", r.id)
 	}
 	if len(batch) > 0 {
-		r.buffer = appendRecord(growBuffer(r.buffer, recordHeaderSize+len(batch)), r.getPosition(r.accepted.getLength()), batch)
-		r.accepted = r.accepted.appendEntry(r.id, header, recordHeaderSize+len(batch))
-		r.startFlushLocked(s.shard)
+		size := recordHeaderSize + len(batch)
+		s.growBufferLocked(size)
+		s.buffer = appendRecord(s.buffer, r.getPosition(r.accepted.getLength()), batch)
+		s.batchCounts = counts
+		if r.acceptLocked(r.accepted.appendEntry(r.id, header, size), s.buffer[len(s.buffer)-size:], int(counts[0])) {
+			r.store.log.startFlushing() // The followers alone can commit, so this call must not wait for the local disk.
+		}
 		for index := range s.followers {
 			s.startSenderLocked(&s.followers[index])
 		}
@@ -138,22 +151,50 @@ func (s *sequencer) advanceCommitLocked() {
 
 func (s *sequencer) stopLocked() {
 	s.cancel()
+	s.releaseBufferLocked()
 	s.commit.broadcast()
 }
 
-// getUnsentByteLocked returns the file position of the first record that a responsive follower has not been sent.
-func (s *sequencer) getUnsentByteLocked() int64 {
-	position := int64(math.MaxInt64)
-	for index := range s.followers {
-		if f := &s.followers[index]; !f.isFenced && f.retryDelay == 0 {
-			position = min(position, s.local.accepted.getStartByte(f.sentLength))
-		}
+// growBufferLocked makes room for size more bytes.
+func (s *sequencer) growBufferLocked(size int) {
+	if len(s.buffer)+size > cap(s.buffer) {
+		grown := append(bufferpool.Get(2*len(s.buffer) + size)[:0], s.buffer...)
+		bufferpool.Put(s.storage)
+		s.buffer, s.storage = grown, grown
 	}
-	return position
 }
 
-func (s *sequencer) isSendingLocked() bool {
-	return slices.ContainsFunc(s.followers, func(f follower) bool { return f.senderCount > 0 })
+func (s *sequencer) releaseBufferLocked() {
+	bufferpool.Put(s.storage)
+	s.buffer, s.storage = nil, nil
+}
+
+// trimBufferLocked drops the synced records that no responsive follower needs from memory.
+func (s *sequencer) trimBufferLocked() {
+	r := s.local
+	syncedByte := r.accepted.getStartByte(r.acknowledgedLength)
+	startByte := syncedByte
+	for index := range s.followers {
+		if f := &s.followers[index]; !f.isFenced && f.retryDelay == 0 {
+			startByte = min(startByte, r.accepted.getStartByte(f.sentLength))
+		}
+	}
+	if size := int(r.getEndByteLocked() - max(startByte, syncedByte-maxUnsentBytes)); size == 0 {
+		s.releaseBufferLocked()
+	} else if size < len(s.buffer) {
+		s.buffer = s.buffer[len(s.buffer)-size:]
+	}
+}
+
+// copyBufferedLocked returns the records [from, to) in memory from bufferpool, or nil if they have left the buffer.
+func (s *sequencer) copyBufferedLocked(from, to uint32) []byte {
+	index := s.local.accepted
+	bufferStart := s.local.getEndByteLocked() - int64(len(s.buffer))
+	if index.getStartByte(from) < bufferStart {
+		return nil
+	}
+	return append(bufferpool.Get(int(index.getStartByte(to) - index.getStartByte(from)))[:0],
+		s.buffer[index.getStartByte(from)-bufferStart:index.getStartByte(to)-bufferStart]...)
 }
 
 func (s *sequencer) hasUnsentLocked(f *follower) bool {
@@ -161,8 +202,10 @@ func (s *sequencer) hasUnsentLocked(f *follower) bool {
 }
 
 func (s *sequencer) startSenderLocked(f *follower) {
-	if s.hasUnsentLocked(f) && f.senderCount < maxSenderCount && (f.retryDelay == 0 || f.senderCount == 0) {
-		f.senderCount++
+	now := time.Now()
+	isDue := f.senderCount < busySenderCount || f.senderCount < maxSenderCount && now.Sub(f.senderStartTime) >= sendInterval
+	if s.hasUnsentLocked(f) && isDue && (f.retryDelay == 0 || f.senderCount == 0) {
+		f.senderCount, f.senderStartTime = f.senderCount+1, now
 		s.local.store.goroutines.Go(func() { s.runSender(f) })
 	}
 }
@@ -178,7 +221,7 @@ func (s *sequencer) runSender(f *follower) {
 			f.acknowledgedLength, f.retryDelay = max(f.acknowledgedLength, length), 0
 			f.sentLength = max(f.sentLength, length)
 			s.advanceCommitLocked()
-			r.trimBufferLocked()
+			s.trimBufferLocked()
 			continue
 		}
 		if failure.GetCode(err) == failure.Fenced {
@@ -200,7 +243,7 @@ func (s *sequencer) runSender(f *follower) {
 	if f.senderCount--; f.senderCount == 0 && f.acknowledgedLength == r.accepted.getLength() {
 		f.retryDelay = 0 // With nothing to resend, only a new append can test the follower.
 	}
-	r.trimBufferLocked()
+	s.trimBufferLocked()
 }
 
 // sendChunkLocked sends the next records, and returns the length that the follower has synced. It releases the mutex
@@ -209,11 +252,13 @@ func (s *sequencer) sendChunkLocked(f *follower) (uint32, error) {
 	r := s.local
 	from := f.sentLength
 	to := r.accepted.getChunkEnd(from, r.accepted.getLength())
-	records := r.getBufferedLocked(from, to)
+	records := s.copyBufferedLocked(from, to)
+	defer func() { bufferpool.Put(records) }()
 	if records == nil {
 		to = min(to, r.acknowledgedLength)
 	}
 	f.sentLength = to
+	message := &dataMessage{Shard: *s.shard, Offset: from, BatchCounts: s.batchCounts}
 	r.mutex.Unlock()
 	defer r.mutex.Lock()
 	if records == nil {
@@ -222,7 +267,8 @@ func (s *sequencer) sendChunkLocked(f *follower) (uint32, error) {
 			return 0, err
 		}
 	}
-	response, err := callNode(s.ctx, r.store.client, replicateMethod, f.node, &dataMessage{Shard: *s.shard, Offset: from, Data: records})
+	message.Data = records
+	response, err := callNode(s.ctx, r.store.client, replicateMethod, f.node, message)
 	if err != nil {
 		return 0, err
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,7 @@ type Usage struct {
 type Store struct {
 	Config
 	client    *Client
-	manifest  manifestWriter
+	log       sharedLog
 	isFailing atomic.Bool
 
 	ctx        context.Context // ends at Close
@@ -85,7 +86,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open journals: %w", err)
 	}
-	files, err := listShardFiles(config.FS)
+	files, err := listLogFiles(config.FS)
 	if err != nil {
 		return nil, fmt.Errorf("open journals: %w", err)
 	}
@@ -93,8 +94,10 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config,
 		client: NewClient(config.Endpoint, config.Catalog),
-		manifest: manifestWriter{
-			fs: config.FS, initial: stored.advanceTo(config.Self.Incarnation, startCount), writeLock: newIOLock(), isDurable: map[row.ShardID]bool{},
+		log: sharedLog{
+			initialShardList: readShardList(config.FS, config.Self.Incarnation),
+			filesLock:        newIOLock(), manifest: stored.advanceTo(config.Self.Incarnation, startCount),
+			oldFiles: slices.Compact(slices.Sorted(slices.Values(append(files, stored.files...)))),
 		},
 		syncSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "tollway_journal_sync_seconds", Help: "Time to write and sync one group of journal records.",
@@ -108,26 +111,43 @@ func Open(config Config) (*Store, error) {
 	for _, name := range []string{probeName, probeName + ".tmp"} {
 		_ = config.FS.Remove(name) // It exists only if a crash interrupted a probe.
 	}
-	for _, id := range stored.shards {
-		s.manifest.isDurable[id] = true
+	s.log.store, s.log.lastID = s, slices.Max(append([]fileID{fileID(config.Self.Incarnation) << fileCounterBits}, s.log.oldFiles...))
+	for _, id := range s.log.initialShardList.shards {
+		r := newReplica(s, id, false)
+		r.isListed = true
+		s.replicas.Store(id, r)
 	}
 	// A node with a full disk still serves what it has. It acknowledges nothing until it has written the manifest.
-	if err := s.manifest.writeManifest(); err != nil {
+	if err := s.log.writeManifest(); err != nil {
 		s.Logger.Error("cannot write the journal manifest", "error", err)
 		s.markFailing()
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(files, stored.shards...)))) {
-		r := newReplica(s, id, false)
-		r.needsRecovery.Store(true)
-		s.replicas.Store(id, r)
-		if err := r.recoverFile(s.ctx); errors.Is(err, errUnsupportedVersion) {
-			return nil, errors.Join(err, s.Close())
-		} else if err != nil {
-			s.Logger.Warn("journal recovery is deferred until the shard is used", "shard", id, "error", err)
-		}
+	s.log.needsRecovery.Store(true)
+	if err := s.log.recoverFiles(s.ctx); errors.Is(err, errUnsupportedVersion) {
+		return nil, errors.Join(err, s.Close())
+	} else if err != nil {
+		s.Logger.Warn("journal recovery is deferred until a shard is used", "error", err)
 	}
 	s.registerHandlers()
 	return s, nil
+}
+
+// adoptShard gives the untrusted replica of a shard the records that recovery found.
+func (s *Store) adoptShard(id row.ShardID, found *recoveredShard) {
+	s.mutex.Lock()
+	value, _ := s.replicas.LoadOrStore(id, newReplica(s, id, false))
+	s.mutex.Unlock()
+	if r := value.(*replica); !r.isTrusted {
+		r.evidence = found.evidence
+		r.synced.Store(&found.storedRecords)
+		if len(found.damaged) > 0 {
+			r.markDamaged(slices.Min(slices.Collect(maps.Keys(found.damaged))))
+		}
+	}
+}
+
+func (s *Store) newClosedError() error {
+	return failure.Errorf(failure.Unavailable, "journal store of node %d is closed", s.Self.Node)
 }
 
 func (s *Store) findReplica(id row.ShardID) *replica {
@@ -165,7 +185,7 @@ func (s *Store) getReplica(shard *catalog.Shard) (*replica, error) {
 		return r, nil
 	}
 	if s.ctx.Err() != nil {
-		return nil, failure.Errorf(failure.Unavailable, "journal store of node %d is closed", s.Self.Node)
+		return nil, s.newClosedError()
 	}
 	// A replica leaves the map only after it is dead in Current, so a late message cannot create it again.
 	if generation := s.Catalog.Current(); generation.IsShardClosed(shard.Group, shard.ID) && generation.IsShardDead(shard.ID) {
@@ -179,75 +199,51 @@ func (s *Store) getReplica(shard *catalog.Shard) (*replica, error) {
 	return r, nil
 }
 
-// Reconcile creates the files of this node's new shards, stops sealed shards and deletes dead ones. It waits for the
-// disk. What fails is retried by the next call.
+// Reconcile stops sealed shards, deletes dead ones, and prepares a file if a shard is open. It waits for the disk. What
+// fails is retried by the next call.
 func (s *Store) Reconcile(generation *catalog.Generation) {
-	var creations sync.WaitGroup
+	_ = s.log.recoverFiles(s.ctx) // Open has logged the failure.
+	hasOpenShard := false
 	isServing := map[row.ShardID]bool{}
 	for shard := range generation.Shards() {
 		named, isReplica := shard.GetReplica(s.Self.Node)
 		if !isReplica {
 			continue
 		}
-		isServing[shard.ID] = true
-		r := s.findReplica(shard.ID)
-		switch {
-		case shard.Seal != nil && r != nil:
+		isServing[shard.ID], hasOpenShard = true, hasOpenShard || shard.Seal == nil && named == s.Self
+		if r := s.findReplica(shard.ID); shard.Seal != nil && r != nil {
 			r.fence("it is sealed")
-		case shard.Seal == nil && named == s.Self && (r == nil || r.file.size.Load() == 0):
-			creations.Go(func() { s.createFile(shard) })
+		} else if shard.Seal == nil && named == s.Self && r == nil {
+			_, _ = s.getTrustedReplica(shard) // With a replica, a read waits for batches in flight. It fails if the shard has closed.
 		}
 	}
-	creations.Wait()
 	for r := range s.listReplicas() {
 		if isServing[r.id] || r.id > generation.LastShard {
 			continue
 		}
 		r.fence("it is sealed")
 		if generation.IsShardDead(r.id) && s.Catalog.Current().IsShardDead(r.id) {
-			s.deleteReplica(r)
+			s.replicas.Delete(r.id)
 		}
 	}
-}
-
-func (s *Store) createFile(shard *catalog.Shard) {
-	if r, err := s.getTrustedReplica(shard); err == nil {
-		_ = r.withFile(s.ctx, func() error { return r.prepareFile(shard) }) // It logs a failure, and the first append retries.
+	s.log.reclaimFiles()
+	if hasOpenShard && !s.isFailing.Load() && !s.log.hasWritableFile() {
+		_ = s.log.prepareFile() // It logs a failure, and the first append retries.
 	}
-}
-
-func (s *Store) deleteReplica(r *replica) {
-	if r.fileLock.acquire(s.ctx) != nil {
-		return
-	}
-	defer r.fileLock.release()
-	r.isClosed = true
-	if err := r.file.remove(); err != nil {
-		s.Logger.Warn("cannot delete a journal file", "shard", r.id, "error", err)
-		return
-	}
-	s.manifest.removeShard(r.id)
-	s.replicas.Delete(r.id)
 }
 
 // GetUsage returns the size of the journal files and the health of their disk.
-func (s *Store) GetUsage() Usage {
-	usage := Usage{IsFailing: s.isFailing.Load()}
-	for r := range s.listReplicas() {
-		usage.Bytes += r.file.size.Load()
-	}
-	return usage
-}
+func (s *Store) GetUsage() Usage { return Usage{s.log.getSize(), s.isFailing.Load()} }
 
 // reportWriteError marks the disk as failing and adds context to err, unless err is nil.
-func (s *Store) reportWriteError(shard row.ShardID, err error) error {
+func (s *Store) reportWriteError(err error) error {
 	if err == nil {
 		return nil
 	}
 	if s.markFailing() {
-		s.Logger.Error("cannot write a journal file", "shard", shard, "error", err)
+		s.Logger.Error("cannot write a journal file", "error", err)
 	}
-	return failure.Errorf(failure.Unavailable, "write shard %d on node %d: %w", shard, s.Self.Node, err)
+	return failure.Errorf(failure.Unavailable, "write the journal on node %d: %w", s.Self.Node, err)
 }
 
 // markFailing sets IsFailing until a probe succeeds. Appends cannot clear it, since placement avoids a failing node.
@@ -277,13 +273,8 @@ func (s *Store) Close() error {
 	for r := range s.listReplicas() {
 		r.fence("the node is stopping")
 	}
+	s.log.stopWrites()
 	s.goroutines.Wait()
-	for r := range s.listReplicas() {
-		_ = r.withFile(context.Background(), func() error { // It fails only if the file is closed already.
-			r.isClosed = true
-			r.file.close()
-			return nil
-		})
-	}
+	s.log.closeFiles()
 	return nil
 }

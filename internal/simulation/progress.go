@@ -10,6 +10,7 @@ import (
 
 	"github.com/tovana/tollway/client"
 	"github.com/tovana/tollway/internal/simulation/cluster"
+	"github.com/tovana/tollway/internal/vfs"
 )
 
 const (
@@ -127,13 +128,19 @@ func (s *simulation) checkCopies(ctx context.Context) error {
 	return err
 }
 
-// checkFiles checks that no retired rows await reclaim, that the disks hold only the shards and parts that the
-// catalog lists, and that each part is on exactly three.
+// emptyLogSize is the size of a journal file that has only its header.
+const emptyLogSize = 64
+
+// checkFiles checks that no retired rows await reclaim, that the disks hold only one empty log file each and the parts
+// that the catalog lists, and that each part is on exactly three.
 func (s *simulation) checkFiles(ctx context.Context) error {
 	holders := map[string][]string{}
 	for _, member := range s.Nodes {
-		for _, name := range listFiles(member.Disk, "journals", "segments") {
-			if path.Base(name) != "manifest" {
+		disk, hasEmptyLog := member.Disk.Clone(), false
+		for _, name := range listFiles(disk, "journals", "segments") {
+			if content, _ := vfs.ReadFile(disk, name); path.Ext(name) == ".log" && len(content) == emptyLogSize && !hasEmptyLog {
+				hasEmptyLog = true
+			} else if name != "journals/manifest" && name != "journals/shards" {
 				holders[name] = append(holders[name], member.Name)
 			}
 		}
@@ -147,7 +154,7 @@ func (s *simulation) checkFiles(ctx context.Context) error {
 			return fmt.Errorf("retired source %+v is not reclaimed", source)
 		}
 		for _, name := range source.Files {
-			name = getFilePath(name)
+			name = "segments/" + strings.TrimPrefix(name, "part ") + ".part"
 			if source.Kind == client.KindSegment && len(holders[name]) != replicaCount {
 				return fmt.Errorf("%s is on %v, expected %d nodes", name, holders[name], replicaCount)
 			}
@@ -158,12 +165,4 @@ func (s *simulation) checkFiles(ctx context.Context) error {
 		return fmt.Errorf("the catalog does not list the files %v", holders)
 	}
 	return nil
-}
-
-// getFilePath returns the path of a shard or part, given its name in the catalog.
-func getFilePath(name string) string {
-	if id, isShard := strings.CutPrefix(name, "shard "); isShard {
-		return "journals/" + id + ".journal"
-	}
-	return "segments/" + strings.TrimPrefix(name, "part ") + ".part"
 }

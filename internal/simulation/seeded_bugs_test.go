@@ -47,7 +47,7 @@ func (b seededBug) markRare() seededBug {
 
 var seededBugs = []seededBug{
 	newBug("acknowledge before sync", lostRowsPattern,
-		insertBefore("journal/file.go", "\treturn handle.Sync()\n}\n\n// writeRecords", "if BUG && startByte > 0 { return nil }\n")).markRare(),
+		insertBefore("journal/file.go", "\tif err := f.handle.Sync(); err != nil {", "if BUG { return f.writeCheckpoint(end) }\n")).markRare(),
 	newBug("acknowledge at one replica", lostRowsPattern,
 		insertBefore("journal/sequencer.go", "\tif length := lengths[len(lengths)-getQuorum(s.shard)]", "if BUG { lengths = append(lengths, lengths[len(lengths)-1]) }\n")),
 	newBug("seal from one replica", lostRowsPattern,

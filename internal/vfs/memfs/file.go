@@ -111,5 +111,6 @@ func (f *file) Close() error {
 		return &fs.PathError{Op: "close", Path: f.name, Err: fs.ErrClosed}
 	}
 	f.isClosed = true
+	f.fs.openFiles = slices.DeleteFunc(f.fs.openFiles, func(opened *file) bool { return opened == f })
 	return nil
 }

@@ -42,6 +42,7 @@ type FS struct {
 	directories map[string]*directory // by clean path
 	hook        func(op Op, name string) error
 	freeBytes   int64
+	openFiles   []*file
 	hasCrashed  bool
 }
 
@@ -128,6 +129,30 @@ func (f *FS) findEntry(name string) (*directory, *inode) {
 	return parent, parent.visible[path.Base(name)]
 }
 
+func (f *FS) openInode(name string, node *inode) *file {
+	opened := &file{fs: f, name: name, inode: node}
+	f.openFiles = append(f.openFiles, opened)
+	return opened
+}
+
+// ListOpenRemovedFiles returns the names under which the open files that have no directory entry were opened.
+func (f *FS) ListOpenRemovedFiles() (names []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isLinked := map[*inode]bool{}
+	for _, parent := range f.directories {
+		for _, node := range parent.visible {
+			isLinked[node] = true
+		}
+	}
+	for _, opened := range f.openFiles {
+		if !isLinked[opened.inode] {
+			names = append(names, opened.name)
+		}
+	}
+	return names
+}
+
 // Create implements vfs.FS.
 func (f *FS) Create(name string) (opened vfs.File, err error) {
 	err = f.runOperation(OpCreate, name, func() error {
@@ -143,7 +168,7 @@ func (f *FS) Create(name string) (opened vfs.File, err error) {
 		default:
 			node.recordChange(contentChange{})
 		}
-		opened = &file{fs: f, name: name, inode: node}
+		opened = f.openInode(name, node)
 		return nil
 	}, nil)
 	return opened, err
@@ -156,7 +181,7 @@ func (f *FS) Open(name string) (opened vfs.File, err error) {
 		if node == nil {
 			return fs.ErrNotExist
 		}
-		opened = &file{fs: f, name: name, inode: node}
+		opened = f.openInode(name, node)
 		return nil
 	}, nil)
 	return opened, err

@@ -1,0 +1,231 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/tovana/tollway/internal/bufferpool"
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// recoveredShard is what the files of earlier processes hold of one shard.
+type recoveredShard struct {
+	storedRecords
+	// damaged holds the offsets at which no record with a valid body was found.
+	damaged map[uint32]bool
+	evidence
+}
+
+// evidence is what recovery knows about the records that a replica once had.
+type evidence struct {
+	// knownLength is a length that the replica is known to have synced.
+	knownLength uint32
+	// origin is the first incarnation that wrote a run of the shard, or 0.
+	origin catalog.Incarnation
+}
+
+// recovery is the state of one pass over the files, in ascending order.
+type recovery struct {
+	shards map[row.ShardID]*recoveredShard
+	files  []*logFile
+	// lastLoss is the last incarnation that wrote bytes which are missing and belong to no known shard.
+	lastLoss catalog.Incarnation
+}
+
+// recoverFiles creates the replicas that earlier processes left, unless that is done. All their records are then
+// durable. After an error the call can be repeated.
+func (l *sharedLog) recoverFiles(ctx context.Context) error {
+	if !l.needsRecovery.Load() {
+		return nil
+	}
+	return l.withFiles(ctx, func() error {
+		if !l.needsRecovery.Load() {
+			return nil
+		}
+		found := recovery{shards: map[row.ShardID]*recoveredShard{}}
+		for _, id := range l.oldFiles {
+			if err := l.recoverFile(&found, id); err != nil {
+				for _, file := range found.files {
+					file.close()
+				}
+				return fmt.Errorf("recover %s: %w", id.formatName(), err)
+			}
+		}
+		l.manifest.files = slices.DeleteFunc(l.manifest.files, func(id fileID) bool { return slices.Contains(l.oldFiles, id) })
+		for _, file := range found.files {
+			l.manifest.files = append(l.manifest.files, file.id)
+		}
+		l.manifest.lastLoss = min(max(l.manifest.lastLoss, found.lastLoss), l.manifest.last-1)
+		for _, id := range slices.Sorted(maps.Keys(found.shards)) {
+			l.store.adoptShard(id, found.shards[id])
+		}
+		l.mutex.Lock()
+		l.files = append(l.files, found.files...)
+		l.mutex.Unlock()
+		l.needsRecovery.Store(false)
+		return nil
+	})
+}
+
+func (l *sharedLog) recoverFile(found *recovery, id fileID) error {
+	isWhole := false
+	switch handle, err := l.store.FS.Open(id.formatName()); {
+	case err == nil:
+		if isWhole, err = found.readFile(newLogFile(id, handle)); err != nil {
+			return err
+		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	// A file that the manifest does not list is empty or dead.
+	if !isWhole && slices.Contains(l.manifest.files, id) {
+		l.store.damageCount.Inc()
+		l.store.Logger.Warn("journal file is missing, truncated or damaged", "file", id.formatName())
+		found.lastLoss = id.getIncarnation()
+	}
+	return nil
+}
+
+// readFile indexes a file and syncs its tail. isWhole is false if synced bytes of unknown shards are missing.
+func (c *recovery) readFile(file *logFile) (isWhole bool, err error) {
+	c.files = append(c.files, file)
+	size, err := file.handle.Size()
+	if err != nil {
+		return false, err
+	}
+	file.size.Store(size)
+	content := bufferpool.Get(int(size))
+	defer bufferpool.Put(content)
+	count, _ := file.handle.ReadAt(content, 0) // What cannot be read counts as truncated.
+	content, file.isUnread = content[:count:count], count < len(content)
+	hasHeader, err := file.decodeHeader(content)
+	if err != nil {
+		return false, err
+	}
+	s := scanner{recovery: c, file: file, content: content, position: min(fileHeaderSize, count), end: min(fileHeaderSize, count)}
+	isWhole = hasHeader && s.scanSyncedRuns() && !file.isUnread
+	if hasHeader {
+		s.scanTail()
+	} else {
+		for hasRecords := true; hasRecords; {
+			hasRecords = s.scanUnlabeledRun()
+		}
+	}
+	if int64(s.end) <= file.checkpoint {
+		return isWhole, nil
+	}
+	// After a failed sync, the page cache can hold bytes that no later sync writes. Writing them again makes them dirty.
+	if err := file.writeDurably(content[file.checkpoint:s.end], file.checkpoint); err != nil || !hasHeader {
+		return isWhole, err
+	}
+	return isWhole, file.writeCheckpoint(int64(s.position))
+}
+
+// scanner reads the runs of one file.
+type scanner struct {
+	*recovery
+	file    *logFile
+	content []byte
+	// position is the start of the next run, and end is the end of the last record that was found.
+	position, end int
+}
+
+// scanSyncedRuns reads up to the checkpoint, and reports whether it knows the shard of every byte there. A run header
+// and its records each name their shard, so damage to one of them costs no other shard its completeness.
+func (s *scanner) scanSyncedRuns() (isWhole bool) {
+	isWhole = s.file.checkpoint <= int64(len(s.content))
+	limit := int(min(s.file.checkpoint, int64(len(s.content))))
+	isAtBoundary := func() bool {
+		_, isRun := parseRunHeader(s.content[s.position:], s.file.salt)
+		return isRun || s.position >= limit
+	}
+	for s.position < limit {
+		if header, ok := parseRunHeader(s.content[s.position:], s.file.salt); ok {
+			shard := s.addShard(header.shard)
+			shard.knownLength = max(shard.knownLength, header.to)
+			s.scanRecords(row.Position{Shard: header.shard, Offset: header.from}, header.to, false)
+			s.position = min(s.position+runHeaderSize+header.size, len(s.content))
+			continue
+		}
+		if s.scanUnlabeledRun() && isAtBoundary() {
+			continue
+		}
+		for isWhole = false; !isAtBoundary(); {
+			s.position++
+		}
+	}
+	return isWhole
+}
+
+// scanTail reads from the checkpoint to the first invalid byte, which is a torn write.
+func (s *scanner) scanTail() {
+	for {
+		header, ok := parseRunHeader(s.content[s.position:], s.file.salt)
+		if !ok || s.scanRecords(row.Position{Shard: header.shard, Offset: header.from}, header.to, true) < header.to {
+			return
+		}
+		s.position = s.end
+	}
+}
+
+// scanUnlabeledRun reads the records that follow an unreadable run header, and reports whether there is one.
+func (s *scanner) scanUnlabeledRun() bool {
+	first, ok := peekPosition(s.content[min(s.position+runHeaderSize, len(s.content)):])
+	if !ok {
+		return false
+	}
+	to := s.scanRecords(first, noDamage, false)
+	if to == first.Offset {
+		return false
+	}
+	shard := s.addShard(first.Shard)
+	shard.knownLength, s.position = max(shard.knownLength, to), s.end
+	return true
+}
+
+// scanRecords indexes the records of the run at s.position, and returns the offset of the first that it cannot.
+func (s *scanner) scanRecords(next row.Position, to uint32, needsValidBody bool) uint32 {
+	for startByte := s.position + runHeaderSize; next.Offset < to; next.Offset++ {
+		data := s.content[startByte:]
+		size, header, ok := parseRecordPrefix(data, next)
+		if !ok || size > int64(len(data)) {
+			break
+		}
+		isValid := hasValidBody(data[:size])
+		if !isValid && needsValidBody {
+			break
+		}
+		s.addShard(next.Shard).addRecord(record{next, header, data[:size]}, location{s.file, int64(startByte)}, isValid)
+		startByte += int(size)
+		s.end = startByte
+	}
+	return next.Offset
+}
+
+// addShard notes that the file holds a run of the shard.
+func (s *scanner) addShard(id row.ShardID) *recoveredShard {
+	if s.shards[id] == nil {
+		s.shards[id] = &recoveredShard{damaged: map[uint32]bool{}, evidence: evidence{origin: s.file.id.getIncarnation()}}
+	}
+	s.file.shards[id] = struct{}{}
+	return s.shards[id]
+}
+
+// addRecord indexes the next record, or a repair of an earlier one. It ignores a record that follows a gap.
+func (s *recoveredShard) addRecord(found record, at location, isValid bool) {
+	switch offset := found.position.Offset; {
+	case offset == s.getLength():
+		s.recordIndex, s.locations = s.appendEntry(found.position.Shard, found.header, len(found.encoded)), append(s.locations, at)
+		if !isValid {
+			s.damaged[offset] = true
+		}
+	case offset < s.getLength() && isValid:
+		s.locations[offset] = at
+		delete(s.damaged, offset)
+	}
+}
