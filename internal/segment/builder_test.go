@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -111,7 +112,7 @@ func TestReusedWorkspaceGivesTheSameParts(t *testing.T) {
 		_ = request.AddRow(0, benchmarkStart+3600e9, row.Record{Values: []byte{0}})
 		batches, _ := generateWorkload(t, mix, 5000)
 		failed := NewBuilder(BuilderOptions{Workspace: workspace, geometry: &geometry{1000, 1 << 20, 1 << 20}})
-		for _, batch := range append(batches[:len(batches):len(batches)], testBatch{row.Position{Shard: 2}, encodeRequest(request)}) {
+		for _, batch := range append(slices.Clip(batches), testBatch{row.Position{Shard: 2}, encodeRequest(request)}) {
 			requireNoError(t, failed.AddBatch(batch.position, batch.encoded))
 		}
 		requireCorrupt(t, failed.Finish(), "values without a shape")
