@@ -28,12 +28,12 @@ The timings include the three changes under "Removed", which made no measurable 
 
 The zstd baseline has 4,096-row blocks, length-prefixed values, varint keys, and shapes and shared values as columns.
 
-**The build target is missed:** 2.5 µs at best for logs, and 5.4 µs for the reference mix. The profile is flat. For logs,
+**The build target was missed** at this point; `build-path.md` has the later work: 2.5 µs at best for logs, and 5.4 µs for the reference mix. The profile is flat. For logs,
 zstd takes about 25% of a build, finding dictionaries 15%, and tokenizing and indexing 20%, which the verifier repeats.
 
 ## Decisions
 
-These were chosen by reasoning; the alternatives were not built.
+These were chosen by reasoning. `build-path.md` measures Bloom filters and Parquet.
 
 - **One token index per part, not a Bloom filter per block.** With 12-bit Bloom filters at 1% and 70 blocks, a lookup reads
   70 filters and finds a false block in half of all parts. A Golomb-coded set of (token, frame) pairs reads one page, and its
@@ -81,5 +81,4 @@ Each targeted a top entry of the profile, and none was distinguishable from nois
 
 ## Not tried
 
-Log templates for `body`, which is half of the bytes of logs; binary UUIDs (12 B per row of the reference mix are one UUID
-attribute); decimal floats; a case-insensitive search of a whole column for words; a scan-resistant cache policy.
+Decimal floats; a case-insensitive search of a whole column for words; a scan-resistant cache policy.
