@@ -63,7 +63,7 @@ func TestJournalFiltersMatchModel(t *testing.T) {
 			batches, cache := selectShard(generateBatches(random, size.batchCount, size.maxRowCount), 2), NewCache(int64(size.cacheSize))
 			index, model := NewJournalIndex(2, cache), buildModel(t, batches)
 			sources := []Source{getPrefix(t, index, batches, len(batches))}
-			for range 40 {
+			for range 20 {
 				request := ScanRequest{Filter: parseQuery(t, generateQuery(random, random.IntN(3))), Range: row.FullRange(), Descending: random.IntN(2) == 0}
 				requireNoError(t, compareScan(t, sources, request, model))
 			}

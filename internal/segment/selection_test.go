@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tovana/tollway/internal/row"
@@ -39,5 +40,23 @@ func TestTransientScanAndSparseFetchCacheNoColumns(t *testing.T) {
 	}
 	if sparse, repeated, other := fetchPair(10, 3000), fetchPair(3000, 10), fetchPair(11, 3000); repeated != sparse || other < sparse+4000*8 {
 		t.Errorf("cache holds %d bytes after a sparse fetch, %d after its repetition and %d after one of other rows", sparse, repeated, other)
+	}
+}
+
+// BenchmarkCount scans parts as a count does, with and without ScanRequest.IsTransient.
+func BenchmarkCount(b *testing.B) {
+	batches, rowCount := generateWorkload(b, workload.MixLogs, benchmarkRowCount)
+	parts := buildParts(b, batches, benchmarkOptions)
+	for _, test := range [][2]string{{"substring", `"ksum mismat"`}, {"regex", `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`}} {
+		for _, isTransient := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/transient=%t", test[0], isTransient), func(b *testing.B) {
+				request := ScanRequest{Filter: parseQuery(b, test[1]), Range: row.FullRange(), IsTransient: isTransient}
+				for b.Loop() {
+					_, err := Scan(openParts(b, parts, NewCache(1<<40)), request)
+					requireNoError(b, err)
+				}
+				reportTimePerRow(b, rowCount)
+			})
+		}
 	}
 }
