@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 )
@@ -85,6 +86,7 @@ func (w *Writer) commitBatch(ctx context.Context, batch groupBatch) error {
 		c.recordFailure(first)
 		return c.failOver()
 	default:
+		bufferpool.Put(batch.encoded) // In the other cases, a cancelled attempt may still read it.
 		c.ctx, c.cancel, c.batch = nil, nil, groupBatch{}
 		w.commits.Put(c)
 	}

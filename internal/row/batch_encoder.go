@@ -2,16 +2,16 @@ package row
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/tovana/tollway/internal/bufferpool"
 )
 
 // batchEncoder accumulates the rows of one request for one group.
 type batchEncoder struct {
 	summary       Summary // its Digest is the sum of row hashes
 	body          []byte
-	encoded       []byte
 	shapes        dictionary
 	shared        dictionary
 	previousTime  int64
@@ -77,14 +77,14 @@ func (e *batchEncoder) addRow(time int64, index uint32, shared *sharedRecord, ow
 	e.summary.Add(Summary{1, HashRow(time, index, shared.hash, HashRecord(shapeHash, own.Values)), time, time})
 }
 
-// encode returns the compressed batch in a new buffer.
+// encode returns the compressed batch in a buffer from bufferpool.
 func (e *batchEncoder) encode(group GroupID, node NodeID, sequence Sequence) []byte {
-	e.encoded = slices.Grow(e.encoded[:0], s2.MaxEncodedLen(len(e.body)))
-	compressed := s2.Encode(e.encoded[:cap(e.encoded)], e.body)
+	buffer := bufferpool.Get(BatchHeaderSize + s2.MaxEncodedLen(len(e.body)))
+	compressed := s2.Encode(buffer[BatchHeaderSize:], e.body)
 	header := BatchHeader{
 		Group: group, Node: node, Sequence: sequence,
 		RowCount: uint32(e.summary.RowCount), DecodedSize: uint32(len(e.body)),
 		MinTime: e.summary.MinTime, MaxTime: e.summary.MaxTime, RowHashSum: e.summary.Digest,
 	}
-	return append(header.appendTo(make([]byte, 0, BatchHeaderSize+len(compressed))), compressed...)
+	return header.appendTo(buffer[:0])[:BatchHeaderSize+len(compressed)]
 }

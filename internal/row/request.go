@@ -133,7 +133,7 @@ func (r *Request) RejectRow(format string, args ...any) {
 	r.RejectedCount++
 }
 
-// EncodeBatches yields the encoded batch of each group that has rows. The caller owns the buffers.
+// EncodeBatches yields the encoded batch of each group that has rows. The caller owns the buffers, which are from bufferpool.
 func (r *Request) EncodeBatches() iter.Seq2[GroupID, []byte] {
 	return func(yield func(GroupID, []byte) bool) {
 		for _, group := range r.groups {
