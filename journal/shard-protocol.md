@@ -81,5 +81,5 @@ average of 55 to 330 on 32 cores, so they are upper bounds.
 | ext4 | 64 | 257 to 282 µs | 24 to 30 |
 
 On tmpfs, system calls are 38% of the profile, futexes 7%, copying 6% and checksums 3%. On ext4, an append that shares
-no sync spends most of its CPU in its three syncs. That is the case for comparing a layout with one file and one sync
-per node; `shardFile` is the only type that knows the layout.
+no sync spends most of its CPU in its three syncs. These figures, and the section on lost copies, are for one file per shard.
+[append-path.md](append-path.md) describes the shared log that replaced it.
