@@ -22,7 +22,7 @@ const (
 // all, and between them one of another shard.
 func encodeTestFile() []byte {
 	file := &logFile{id: testFile, salt: 5}
-	content := make([]byte, fileHeaderSize)
+	content := bytes.Clone(file.encodeHeader(0))
 	for _, header := range []runHeader{{testShard, 0, 2, 0}, {testShard + 1, 0, 1, 0}, {testShard, 2, 3, 0}} {
 		start := len(content)
 		content = append(content, make([]byte, runHeaderSize)...)

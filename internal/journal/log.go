@@ -78,7 +78,9 @@ func (l *sharedLog) addRun(added run, records []byte) (shouldFlush bool, err err
 		return false, l.store.newClosedError()
 	}
 	data := bufferpool.Grow(l.pending.data, runHeaderSize+len(records))
-	l.pending.runs, l.pending.data = append(l.pending.runs, added), append(data[:len(data)+runHeaderSize], records...)
+	data = data[:len(data)+runHeaderSize]
+	data = append(data, records...)
+	l.pending.runs, l.pending.data = append(l.pending.runs, added), data
 	if !l.isFlushing {
 		l.pending.expectedRunCount = added.batchCount
 	} else if len(l.pending.runs) == l.pending.expectedRunCount {

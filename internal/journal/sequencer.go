@@ -158,7 +158,8 @@ func (s *sequencer) stopLocked() {
 // growBufferLocked makes room for size more bytes.
 func (s *sequencer) growBufferLocked(size int) {
 	if len(s.buffer)+size > cap(s.buffer) {
-		grown := append(bufferpool.Get(2*len(s.buffer) + size)[:0], s.buffer...)
+		grown := bufferpool.Get(2*len(s.buffer) + size)[:len(s.buffer)]
+		copy(grown, s.buffer)
 		bufferpool.Put(s.storage)
 		s.buffer, s.storage = grown, grown
 	}
