@@ -18,8 +18,9 @@ leave out garbage collection and receiving parts. The profiles ended 2 to 3 s be
 | Build, verify and store, µs | 2.92–4.12 | 2.17–2.33 |
 | Bytes per copy; VictoriaLogs v1.52.2 took 43.9 in one run of 3 million | 35.8 | 27.9, or 0.64 of the peer |
 
-The old code takes less here than on the 4-core VM, where page faults are dearer. The new code was not measured there. On a
-machine whose cores were all busy it took 3.0 µs.
+**The CPU goal was met on that VM only.** A second one of the same type, with profiles of the whole run and no old code beside
+it, gave 2.60, 2.62 and 3.12 µs. Its total ingest CPU was higher in the same proportion. A machine whose cores were all busy
+gave 3.0 µs. The 4-core VM of the first profiles, where page faults cost more, was not measured again.
 
 ## Roofline
 
@@ -37,7 +38,8 @@ entries. These are estimates at 4 GHz, from about 20 cycles per value and pass, 
 | Send twice, write and sync three times | 30 B per copy | 100 |
 | Sum | | about 1,000 |
 
-A node is at about 2.2 times this, and its profile is flat: no function has more than about 8%. The rest would need fewer passes
+A node is at 2.2 to 3.1 times this. Its profile is flat: `memmove` leads with 7–8%, or 18% in the slowest run. Some of that
+is the copy of each finished file, which `Emit` owns. The rest would need fewer passes
 over values, which means columnar batches from intake onward, or assembly for the tokenizer and Huffman encoder.
 
 ## Changes
