@@ -104,11 +104,10 @@ func (e *Initialize) applyTo(g *Generation) error {
 	return nil
 }
 
-// Configure changes the cluster's durations. A shorter retention raises the floor by the difference.
+// Configure changes the cluster's durations.
 type Configure struct{ Durations Durations }
 
 func (e *Configure) applyTo(g *Generation) error {
-	g.Floor += int64(max(0, g.Settings.Retention-e.Durations.Retention))
 	g.Settings.Durations = e.Durations
 	return nil
 }

@@ -60,7 +60,10 @@ func (s *scheduler) planRetention() []catalog.Edit {
 	votes := map[catalog.Durations]int{}
 	for _, entry := range entries {
 		if votes[entry.Durations]++; votes[entry.Durations] > voterCount/2 && entry.Durations != settings.Durations {
-			return []catalog.Edit{{Configure: &catalog.Configure{Durations: entry.Durations}}}
+			// A shorter retention applies at once. The floor can be above the old one's limit, so the clock bounds it too.
+			retention := entry.Durations.Retention
+			floor := min(getMedianClock(entries)-int64(retention), s.generation.Floor+int64(settings.Retention-retention))
+			return []catalog.Edit{{Configure: &catalog.Configure{Durations: entry.Durations}}, {RaiseFloor: &catalog.RaiseFloor{Floor: floor}}}
 		}
 	}
 	elapsed := time.Since(s.floorRaisedAt)
