@@ -62,7 +62,11 @@ func (b Breakdown) getStart(time int64) int64 {
 	if b.Interval == 0 {
 		return 0
 	}
-	return time - (time%b.Interval+b.Interval)%b.Interval
+	offset := time % b.Interval
+	if offset < 0 {
+		offset += b.Interval
+	}
+	return time - offset
 }
 
 func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) {
