@@ -153,6 +153,9 @@ func (v *Voter) forceMembership(fetched fetchedLog, voters []string, command []b
 	}
 	log := v.storage.getLog()
 	applied, members, encodeState := v.applied, v.membership, v.config.StateMachine.Snapshot()
+	if v.config.DeferOutput != nil {
+		defer v.config.DeferOutput()()
+	}
 	v.applyUpTo(log.getLast().Index)
 	if command != nil {
 		v.config.StateMachine.Apply(command)

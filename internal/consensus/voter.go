@@ -40,8 +40,11 @@ type Config struct {
 	// Seeds are the peer addresses of the initial voters, the same on every node. Empty means this node alone.
 	Seeds        []string
 	StateMachine StateMachine
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// DeferOutput, unless nil, is called on the goroutine of Apply before commands that can still be rolled back. The
+	// state machine must not expose its state until release is called.
+	DeferOutput func() (release func())
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 	// CompactionBytes is the least log growth between two snapshots; 0 means 4 MiB.
 	CompactionBytes int
 }

@@ -62,9 +62,10 @@ type Member struct {
 
 // StartMember starts the node's voter, if it is one, its heartbeats and its generation stream.
 func StartMember(config Config) (*Member, error) {
+	machine := &stateMachine{generation: &catalog.Generation{}, feed: config.Feed}
 	voter, err := consensus.Start(consensus.Config{
 		Endpoint: config.Endpoint, FS: config.FS, Seeds: config.Seeds, Logger: config.Logger, Registerer: config.Registerer,
-		StateMachine: &stateMachine{generation: &catalog.Generation{}, feed: config.Feed},
+		StateMachine: machine, DeferOutput: machine.deferOutput,
 	})
 	if err != nil {
 		return nil, err

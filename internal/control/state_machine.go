@@ -34,6 +34,7 @@ func decodeVersioned[T any](encoded []byte) (T, error) {
 type stateMachine struct {
 	generation *catalog.Generation
 	feed       *Feed
+	isDeferred bool
 }
 
 // commandResult holds the generation after a command and the error of each of its edits.
@@ -52,8 +53,7 @@ func (m *stateMachine) Apply(command []byte) any {
 	for index := range edits {
 		var next *catalog.Generation
 		if next, editErrors[index] = catalog.Apply(m.generation, edits[index]); next != nil {
-			m.generation = next
-			m.feed.publish(next, &edits[index])
+			m.setGeneration(next, &edits[index])
 		}
 	}
 	return commandResult{m.generation.Number, editErrors}
@@ -67,8 +67,22 @@ func (m *stateMachine) Snapshot() func() []byte {
 func (m *stateMachine) Restore(snapshot []byte) error {
 	generation, err := decodeVersioned[*catalog.Generation](snapshot)
 	if err == nil {
-		m.generation = generation
-		m.feed.publish(generation, nil)
+		m.setGeneration(generation, nil)
 	}
 	return err
+}
+
+func (m *stateMachine) setGeneration(generation *catalog.Generation, edit *catalog.Edit) {
+	if m.generation = generation; !m.isDeferred {
+		m.feed.publish(generation, edit)
+	}
+}
+
+// deferOutput keeps generations that can still be rolled back out of the feed, which never goes back.
+func (m *stateMachine) deferOutput() (release func()) {
+	m.isDeferred = true
+	return func() {
+		m.isDeferred = false
+		m.feed.publish(m.generation, nil)
+	}
 }
