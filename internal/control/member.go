@@ -111,10 +111,11 @@ func (m *Member) Join(ctx context.Context, join catalog.Join) (catalog.Replica, 
 	return catalog.Replica{}, fmt.Errorf("another process joined at the peer address %s", join.PeerAddress)
 }
 
-// Leave asks the leader to move this node's shards, and waits briefly until they are sealed.
+// Leave asks the leader to move this node's shards, and waits briefly until they are sealed, or most voters are gone.
 func (m *Member) Leave() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
+	go m.client.cancelOnQuorumLoss(ctx, cancel)
 	self := *m.self.Load()
 	if _, err := m.Propose(ctx, catalog.Edit{SetNodeState: &catalog.SetNodeState{Replica: self, State: catalog.NodeStopping}}); err != nil {
 		return err
