@@ -49,14 +49,19 @@ func (s *Store) VerifyNode(ctx context.Context, node *catalog.Node) (*ScrubResul
 
 func (s *Store) scrubContinuously(ctx context.Context) {
 	for schedule.Sleep(ctx, scrubInterval) {
-		s.findRemovedFiles()
 		if _, err := s.scrub(ctx, scrubBytesPerSecond); err != nil {
 			return
 		}
 	}
 }
 
-// findRemovedFiles notices missing parts without waiting for the slow pass to reach them.
+// watchRemovedFiles notices missing parts without waiting for the slow pass to reach them.
+func (s *Store) watchRemovedFiles(ctx context.Context) {
+	for schedule.Sleep(ctx, scrubInterval) {
+		s.findRemovedFiles()
+	}
+}
+
 func (s *Store) findRemovedFiles() {
 	generation := s.Catalog.Current()
 	names, err := s.FS.List(partDirectory)

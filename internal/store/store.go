@@ -122,6 +122,7 @@ func (s *Store) Run(ctx context.Context) {
 	loops.Go(func() { repeatPaced(ctx, s.deleteDeadParts) })
 	loops.Go(func() { repeatPaced(ctx, s.restoreCopies) })
 	loops.Go(func() { s.scrubContinuously(ctx) })
+	loops.Go(func() { s.watchRemovedFiles(ctx) })
 	loops.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
