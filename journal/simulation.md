@@ -101,8 +101,9 @@ The fix combines the first and the third: every incarnation then has a counted s
 
 Two more limits came from reading the code while writing the fault model:
 
-- `identity.json` has no checksum. A flipped bit stops the node or, without `--node-id`, can change its ID. Bit flips
-  spare this file.
+- `identity.json` had no checksum. A flipped bit stopped the node or, without `--node-id`, could change its ID. Bit flips
+  spare this file. It now has a checksum, and a damaged file is written again; `node.TestDamagedIdentityIsWrittenAgain`
+  flips each byte.
 - `verify` reads neither unsealed shards nor the catalog log, so a clean result does not show that they are intact.
 
 ### Seeded bugs

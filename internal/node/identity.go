@@ -1,10 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"time"
 
@@ -27,31 +29,34 @@ type identity struct {
 	NodeID    row.NodeID `json:"node_id"`
 }
 
-// readIdentity returns the zero identity for a new data directory.
+// encode returns one line of JSON that ends with a checksum of the fields.
+func (i identity) encode() []byte {
+	fields, _ := json.Marshal(i) // Numbers and strings always encode.
+	return fmt.Appendf(nil, "%s,\"crc32\":%d}\n", fields[:len(fields)-1], crc32.ChecksumIEEE(fields))
+}
+
+var errDamagedIdentity = errors.New(identityFile + " does not match its checksum")
+
+// readIdentity returns the zero identity for a new data directory, and with any error.
 func readIdentity(files vfs.FS) (stored identity, err error) {
 	content, err := vfs.ReadFile(files, identityFile)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return identity{}, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(content, &stored)
-	}
-	if err == nil && stored.Version != identityVersion {
-		err = fmt.Errorf("format version is %d, expected %d", stored.Version, identityVersion)
-	}
-	if err != nil {
+	case err != nil:
 		return identity{}, fmt.Errorf("read %s: %w", identityFile, err)
+	case json.Unmarshal(content, &stored) != nil || !bytes.Equal(content, stored.encode()):
+		return identity{}, errDamagedIdentity
+	case stored.Version != identityVersion:
+		return identity{}, fmt.Errorf("format version of %s is %d, expected %d", identityFile, stored.Version, identityVersion)
 	}
 	return stored, nil
 }
 
 // storeIdentity retries until ctx ends, so that a node whose disk is full starts by itself once there is space.
 func (n *node) storeIdentity(ctx context.Context, clusterID string, id row.NodeID) error {
-	content, err := json.Marshal(identity{identityVersion, clusterID, id})
-	if err != nil {
-		return err
-	}
-	return n.waitForDisk(ctx, func() error { return vfs.WriteFileAtomically(n.FS, identityFile, append(content, '\n')) })
+	content := identity{identityVersion, clusterID, id}.encode()
+	return n.waitForDisk(ctx, func() error { return vfs.WriteFileAtomically(n.FS, identityFile, content) })
 }
 
 // waitForDisk repeats write until it succeeds or ctx ends.

@@ -85,7 +85,9 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 // join obtains an incarnation, after checking that the data directory belongs to this node of this cluster.
 func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
 	stored, err := readIdentity(n.FS)
-	if err != nil {
+	if errors.Is(err, errDamagedIdentity) {
+		n.Logger.Error("the owner of the data directory is unknown; this node claims it", "error", err)
+	} else if err != nil {
 		return self, err
 	}
 	if n.ID != 0 && stored.NodeID != 0 && n.ID != stored.NodeID {

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tovana/tollway/internal/vfs"
+	"github.com/tovana/tollway/internal/vfs/memfs"
+)
+
+func TestDamagedIdentityIsWrittenAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := memfs.New()
+		serve := func() []byte {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if err := serveAlone(ctx, files, nil); err != nil {
+				t.Fatal(err)
+			}
+			content, _ := vfs.ReadFile(files, identityFile) // A missing file has no content.
+			return content
+		}
+		intact := serve()
+		for index := range intact {
+			damaged := bytes.Clone(intact)
+			damaged[index] ^= 1
+			if err := vfs.WriteFileAtomically(files, identityFile, damaged); err != nil {
+				t.Fatal(err)
+			}
+			if actual := serve(); !bytes.Equal(actual, intact) {
+				t.Fatalf("identity is %s after a flip in byte %d, expected %s", actual, index, intact)
+			}
+		}
+	})
+}
+
+func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		files := memfs.New()
+		if err := (&node{Environment: Environment{FS: files}}).storeIdentity(ctx, "other", 1); err != nil {
+			t.Fatal(err)
+		}
+		if serveAlone(ctx, files, nil) == nil {
+			t.Error("the node started in the directory of another cluster")
+		}
+	})
+}
