@@ -11,13 +11,15 @@ type Code string
 
 // Codes of the public API.
 const (
-	InvalidRequest  Code = "invalid_request"
-	Unauthenticated Code = "unauthenticated"
-	Forbidden       Code = "forbidden"
-	Gone            Code = "gone"
-	TooLarge        Code = "too_large"
-	Overloaded      Code = "overloaded"
-	Unavailable     Code = "unavailable"
+	InvalidRequest   Code = "invalid_request"
+	Unauthenticated  Code = "unauthenticated"
+	Forbidden        Code = "forbidden"
+	NotFound         Code = "not_found"
+	MethodNotAllowed Code = "method_not_allowed"
+	Gone             Code = "gone"
+	TooLarge         Code = "too_large"
+	Overloaded       Code = "overloaded"
+	Unavailable      Code = "unavailable"
 )
 
 // Codes used between nodes. The public API reports them as Unavailable.

@@ -3,12 +3,14 @@ package failure
 import "net/http"
 
 var httpStatuses = map[Code]int{
-	InvalidRequest:  http.StatusBadRequest,
-	Unauthenticated: http.StatusUnauthorized,
-	Forbidden:       http.StatusForbidden,
-	Gone:            http.StatusGone,
-	TooLarge:        http.StatusRequestEntityTooLarge,
-	Overloaded:      http.StatusTooManyRequests,
+	InvalidRequest:   http.StatusBadRequest,
+	Unauthenticated:  http.StatusUnauthorized,
+	Forbidden:        http.StatusForbidden,
+	NotFound:         http.StatusNotFound,
+	MethodNotAllowed: http.StatusMethodNotAllowed,
+	Gone:             http.StatusGone,
+	TooLarge:         http.StatusRequestEntityTooLarge,
+	Overloaded:       http.StatusTooManyRequests,
 }
 
 // GetHTTPStatus returns the public code of err and its HTTP status.

@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -27,6 +30,16 @@ const (
 	drainTimeout = 2 * time.Second
 )
 
+const indexPage = `Tollway
+
+POST /v1/logs, /v1/metrics, /v1/traces   OTLP, protobuf or JSON
+POST /api/v1/append                      Rows as JSON Lines
+POST /api/v1/query                       One page
+POST /api/v1/count                       An exact count
+GET  /api/v1/catalog                     Sources, pins, nodes and gaps
+GET  /readyz, /healthz, /metrics         Readiness, liveness, Prometheus metrics
+`
+
 // frontend owns the listeners for clients. They open first, so that a busy port fails at once and a starting node
 // answers 503.
 type frontend struct {
@@ -36,7 +49,7 @@ type frontend struct {
 	grpcListener net.Listener
 	grpcServer   *grpc.Server
 	servers      sync.WaitGroup
-	isActive     chan struct{}
+	isActive     atomic.Bool
 }
 
 func (n *node) startFrontend() (*frontend, error) {
@@ -48,7 +61,9 @@ func (n *node) startFrontend() (*frontend, error) {
 	if err != nil {
 		return nil, errors.Join(err, httpListener.Close())
 	}
-	f := &frontend{node: n, mux: http.NewServeMux(), grpcListener: grpcListener, isActive: make(chan struct{})}
+	f := &frontend{node: n, mux: http.NewServeMux(), grpcListener: grpcListener}
+	f.mux.Handle("/", native.Handler(f.handleUnknownRoute))
+	f.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(indexPage)) })
 	f.mux.Handle("GET /readyz", native.Handler(func(w http.ResponseWriter, _ *http.Request) error {
 		if !n.isReady.Load() {
 			return failure.Errorf(failure.Unavailable, "node is joining, restoring its copies or stopping")
@@ -61,7 +76,7 @@ func (n *node) startFrontend() (*frontend, error) {
 	f.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	f.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	f.httpServer = &http.Server{
-		Handler: n.instrumentHTTP(refuseOtherOrigins(n.HTTPAddress, f)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		Handler: n.instrumentHTTP(refuseOtherOrigins(n.HTTPAddress, f.mux)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			limitUnsentBytes(connection)
 			return ctx
@@ -72,23 +87,33 @@ func (n *node) startFrontend() (*frontend, error) {
 	return f, nil
 }
 
-func (f *frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	select {
-	case <-f.isActive:
-	default:
-		if _, pattern := f.mux.Handler(r); pattern == "" {
-			native.WriteError(w, failure.Errorf(failure.Unavailable, "node has not joined its cluster yet"))
-			return
+// handleUnknownRoute answers the requests that no other pattern matches.
+func (f *frontend) handleUnknownRoute(w http.ResponseWriter, r *http.Request) error {
+	if !f.isActive.Load() {
+		return failure.Errorf(failure.Unavailable, "node has not joined its cluster yet")
+	}
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost} {
+		if _, pattern := f.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != r.Pattern {
+			allowed = append(allowed, method)
 		}
 	}
-	f.mux.ServeHTTP(w, r)
+	switch {
+	case len(allowed) == 0:
+		return failure.Errorf(failure.NotFound, "path %q does not exist; GET / lists the endpoints", r.URL.Path)
+	case slices.Contains(allowed, r.Method):
+		f.mux.ServeHTTP(w, r) // The route was added after the lookup.
+		return nil
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	return failure.Errorf(failure.MethodNotAllowed, "method is %s, expected %s", r.Method, strings.Join(allowed, " or "))
 }
 
 // activate starts to serve the data APIs.
 func (f *frontend) activate(api *native.Server) {
 	api.Register(f.mux)
 	otlp.RegisterHTTP(f.mux, api.Writer)
-	close(f.isActive)
+	f.isActive.Store(true)
 	f.grpcServer = otlp.NewGRPCServer(api.Writer)
 	f.servers.Go(func() { _ = f.grpcServer.Serve(f.grpcListener) }) // It returns when the server is stopped.
 }
