@@ -217,7 +217,7 @@ func (x *execution) applyCatalogLimits() error {
 	x.floor = newest.Floor
 	if x.isFirstPage() {
 		x.cursor.Remaining = clampRange(x.cursor.Remaining, x.floor)
-		x.cursor.Query.Start = max(x.cursor.Query.Start, x.floor)
+		x.cursor.Query.Start = min(max(x.cursor.Query.Start, x.floor), x.cursor.Query.End)
 	}
 	queried := clampRange(row.NewTimeRange(x.cursor.Query.Start, x.cursor.Query.End), x.floor)
 	for _, group := range x.getGroups() {

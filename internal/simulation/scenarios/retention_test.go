@@ -7,6 +7,14 @@ import (
 	"github.com/tovana/tollway/client"
 )
 
+func TestCoverageOfARangeBelowTheFloorIsEmpty(t *testing.T) {
+	runScenario(t, newOptions(1), func(h *harness) {
+		if coverage := h.startQuery(0, client.Query{End: time.Unix(1, 0)}).page.Coverage; !coverage.Start.Equal(coverage.End) {
+			h.Fatalf("coverage is %+v, expected an empty range", coverage)
+		}
+	})
+}
+
 func TestChangedRetentionDeletesOnlyOlderRows(t *testing.T) {
 	runScenario(t, newOptions(3), func(h *harness) {
 		setRetention := func(retention time.Duration) {
