@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tovana/tollway/internal/api/httpbody"
@@ -94,7 +95,11 @@ func ReadJSON(r *http.Request, target any) error {
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(target)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return failure.Errorf(failure.InvalidRequest, "field %q of the request object cannot be the JSON %s", mismatch.Field, mismatch.Value)
+		if mismatch.Field == "" {
+			return failure.Errorf(failure.InvalidRequest, "request body is a JSON %s, expected an object", mismatch.Value)
+		}
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:] // The path also names embedded Go structs.
+		return failure.Errorf(failure.InvalidRequest, "field %q of the request object cannot be the JSON %s", field, mismatch.Value)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return failure.Errorf(failure.InvalidRequest, "request body: %w", err)
