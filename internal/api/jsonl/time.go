@@ -106,7 +106,7 @@ func (d *decoder) readTime() error {
 }
 
 // parseRFC3339 also accepts what RFC 3339 allows and package time does not: lower case, a space as the separator, and
-// a leap second, which becomes the next second.
+// a leap second, which becomes the next second. It accepts an offset without a colon too, which strftime's %z writes.
 func parseRFC3339(text []byte) (int64, error) {
 	var buffer [64]byte
 	var leap time.Duration
@@ -121,6 +121,9 @@ func parseRFC3339(text []byte) (int64, error) {
 		if bytes.HasPrefix(text[secondOffset-1:], []byte(":60")) {
 			copy(canonical[secondOffset:], "59")
 			leap = time.Second
+		}
+		if sign := text[last-len("hhmm")]; sign == '+' || sign == '-' {
+			canonical = append(canonical[:last-1], ':', text[last-1], text[last])
 		}
 	}
 	var parsed time.Time
