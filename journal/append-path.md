@@ -1,0 +1,99 @@
+# The append path
+
+## Problem
+
+The goal is 5 µs of cluster CPU per 224 B row with 1,000-row requests, and 7 µs with 100-row requests, including three
+synced replicas, the build and its verification. Profiles showed 16 µs at 100 rows: `fdatasync` 15%, `pwrite` 7%, and
+page faults from 4.7 GB of allocation. With short seal intervals, the creation, manifest update and deletion of one file
+per shard saturated the disk.
+
+Cluster figures are from three nodes and the load generator on four cores of an AMD EPYC virtual machine with ext4, in
+three alternating runs of 8 s:
+
+    tollway up --data-dir d --nodes 3 --seal-interval 3s --journal-retention 1s --pin-timeout 1s
+    tollway bench --addresses ... --mix logs --closed-loop 8 --queries-per-second 0 \
+        --min-request-rows N --max-request-rows N --keyed-share 0 --skip-audit --duration 8s
+
+They omit the builds of the last seconds, on both sides of each comparison.
+
+## Result
+
+| Rows per request | Layout | CPU per row, µs | Syncs per request | Device requests per request | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 | File per shard | 16.3, 15.6, 14.2 | 2.8 | 16.3 | 13.0, 11.2, 10.3 |
+| 100 | Shared log | 10.6, 10.6, 8.9 | 1.4 | 6.1 | 8.7, 8.2, 6.9 |
+| 1,000 | File per shard | 5.0, 4.6, 4.2 | 2.9 | 18.6 | 36, 29, 26 |
+| 1,000 | Shared log | 3.9, 4.0, 3.5 | 1.7 | 9.2 | 29, 27, 25 |
+
+The goal is met at 1,000 rows and missed at 100.
+
+## Roofline
+
+The two request sizes give about 3.2 µs per row plus 740 µs per request. To reach 7 µs, a request must cost 380 µs.
+
+| Per request, with nothing shared | Least | Measured |
+| --- | --- | --- |
+| Syncs | 3 | 3.0, and 1.4 with 8 requests in flight |
+| File writes | 3 | 6.1, of which 3 are checkpoints |
+| Socket writes between nodes | 6 | 6.1 |
+| Socket reads between nodes | 6 | 12.2, since Go reads until `EAGAIN` |
+| `futex` and `epoll_pwait` | 9, one per message and sync | 27 |
+| Copies of a batch in user space, over all nodes | 3 | 9, and those out of the 16 KiB read buffer |
+
+The counts are from `strace -f -c` on `BenchmarkAppend/serial` in `internal/intake`. The shared log did not change them:
+it makes syncs cheaper and shares them.
+
+At 100 rows the profile is now flat. Syncs take 9%, file writes 3%, socket writes 9%, socket reads 4%, the scheduler 10%,
+OTLP decoding with row hashing 8%, and S2 4%. Decoding and S2 were not changed, since halving both would gain 6%. What
+remains is 8 messages per request, counting HTTP, each of which wakes a thread. The next gains need fewer messages: to
+place the sequencer on the writer's node, or to merge the messages of different shards.
+
+## Journal files
+
+[`alternatives/journal-files`](alternatives/journal-files/main.go) appends durably to 24 shards with Zipf traffic. Each
+cell is the CPU time of one append in µs, as the median of three runs, and then its device requests.
+
+| Layout | 8 KB, 8 in flight | 8 KB, 1 in flight | 80 KB, 8 in flight |
+| --- | --- | --- | --- |
+| Per shard, with checkpoint (the former layout) | 144; 4.4 | 209; 6.0 | 179; 4.2 |
+| Per shard | 133; 3.6 | 219; 5.1 | 161; 3.5 |
+| Per shard, `O_DIRECT` and `O_DSYNC` | 113; 3.3 | 202; 5.1 | 125; 3.2 |
+| Per shard, recycled | 75; 2.2 | 152; 3.6 | 105; 2.3 |
+| Shared | 54; 1.1 | 186; 4.6 | 85; 0.9 |
+| **Shared, recycled, with checkpoint** | 40; 0.9 | 118; 4.1 | 63; 0.9 |
+| Shared, recycled | 44; 0.7 | 101; 3.1 | 59; 0.7 |
+| Shared, recycled, `O_DIRECT` and `O_DSYNC` | 34; 0.7 | 93; 3.2 | 49; 0.7 |
+
+Sharing wins under load and recycling wins without it, so the log does both. Until a dead file is available, a small
+write that extends the file adds zeros, which has the same effect; its own gain was not measured. Direct I/O would send
+every read of an active journal to the disk. The checkpoint costs one device request per sync and at most 15% of its CPU.
+It stays, since nothing else distinguishes a lost last write from a torn one.
+
+The shared log has costs:
+
+- An append can wait for another shard's sync before its own.
+- A file lives until its last shard is reclaimed, so a dead shard's bytes can outlive it by one shard lifetime.
+- The loss of one file makes every written shard of that node suspect. A single flipped bit still affects one shard.
+
+## Each change's own gain
+
+| Change | Gain |
+| --- | --- |
+| Pooled RPC frames, and payloads beside CBOR | 126 to 89 KB allocated per 100-row request. CPU on a noisy machine: 20.5, 21.5, 19.1 against 21.6, 18.3, 20.7 µs per row, so none shown. |
+| Shared log, with pooled record buffers | The table under Result. |
+| Batches compressed into pooled buffers | 63 to 50 KB per request. CPU: 10.3, 12.8, 10.8 against 10.6, 11.6, 9.9 µs per row, within the noise. |
+| All three, in `BenchmarkAppend` on tmpfs | Serial: 882 to 752 µs of CPU and 42 to 5 KB. Concurrent: 295 to 176 µs and 110 to 35 KB. |
+
+## What failed
+
+| Attempt | Evidence | Outcome |
+| --- | --- | --- |
+| After a shared sync, wait up to 1 ms for 4 or 8 runs. | Syncs per request fell from 1.4 to 0.8 and 0.7. CPU per row was 10.6, 11.6, 9.9 µs with no wait, 10.9, 10.9, 9.3 for 4, and 12.6, 13.4, 11.8 for 8. | Not kept. It may help on a disk with few IOPS. |
+| Start each sync at once. | The second batch of a request missed the first one's sync, which doubled the latency. | The writer tells each node how many batches to expect. |
+| At most three messages in flight to a follower. | With a busy log, the next message always just missed a sync. At 150 ms per sync the sequencer looked stalled, and 19% of batches were hedged. | One more message per 10 ms. |
+| No record of which shards were written. | The loss of one file on all replicas gave four gaps, three of them for idle shards. | The shard list: one parallel sync per written shard, none for an idle one. |
+| Append repairs to the current file. | If the damage included the header, a power loss then dropped the repair. | A file with known damage takes no more appends. |
+
+Two more faults were found by reasoning, and have tests. A disk too full for a new manifest could never free a file, so
+dead files are then truncated in place. Recovery ignores the records after a damaged record header, so a repair writes
+those again too.
