@@ -15,15 +15,15 @@ type Class time.Duration
 // Classes of work.
 const (
 	Continuation = Class(0)
-	Build        = Class(10 * time.Millisecond)
-	NewQuery     = Class(20 * time.Millisecond)
+	NewQuery     = Class(5 * time.Millisecond)
+	Build        = Class(60 * time.Millisecond)
 )
 
 const (
 	// timeSlice is how long a task runs before it offers its slot.
 	timeSlice = time.Millisecond
 	// A query's delay grows by delayPerRuntime times its run time, up to maxRuntimeDelay, so long scans yield to pages.
-	delayPerRuntime = 4
+	delayPerRuntime = 2
 	maxRuntimeDelay = 200 * time.Millisecond
 	// overloadLag is how far past its deadline the first waiting task is in an overloaded pool.
 	overloadLag = 20 * time.Millisecond

@@ -23,7 +23,7 @@ func TestPoolGrantsSlotsByDeadline(t *testing.T) {
 		arrivalInterval time.Duration
 		expected        []Class
 	}{
-		{0, []Class{Continuation, Build, NewQuery}},
+		{0, []Class{Continuation, NewQuery, Build}},
 		{time.Second, []Class{NewQuery, Build, Continuation}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
