@@ -47,7 +47,9 @@ func TestWholeClusterRestart(t *testing.T) {
 			c.disks[0] = memfs.New()
 		}
 		c.start(all...)
-		if log := c.waitForConvergence().storage.getLog(); len(log.entries) > 60 {
+		leader := c.waitForConvergence()
+		synctest.Wait() // Compaction runs in the background.
+		if log := leader.storage.getLog(); len(log.entries) > 60 {
 			t.Errorf("log has %d entries, expected compaction", len(log.entries))
 		}
 		if names, _ := c.disks[len(all)].List("."); len(names) > 0 {
