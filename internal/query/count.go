@@ -71,6 +71,9 @@ func (b Breakdown) getStart(time int64) int64 {
 
 func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) {
 	request := countRequest{Interval: b.Interval}
+	if b.By == "group" || b.By == "time" {
+		return nil, failure.Errorf(failure.InvalidRequest, "by: %[1]s is not a field; use groups or bucket, or attributes.%[1]s for an attribute", b.By)
+	}
 	if b.By != "" {
 		field, err := filter.ParseField(b.By)
 		if err != nil {

@@ -88,7 +88,7 @@ func (v Verifier) isLost(ctx context.Context, damaged store.DamagedCopy) bool {
 	defer cancel()
 	generation := v.Member.Current()
 	var err error
-	if shard := generation.GetShard(damaged.Group, damaged.Shard); shard != nil {
+	if shard := generation.GetShard(damaged.Group, damaged.Shard); shard != nil && shard.Seal != nil {
 		err = v.Journals.ReadShard(ctx, shard, 0, shard.Seal.Length, func(uint32, []byte) error { return nil })
 	} else if part, _ := generation.Groups[damaged.Group].FindPart(damaged.Part); part != nil {
 		var content []byte

@@ -122,6 +122,9 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 				h.Errorf("query %s answered %d: %s; expected 400 naming %q", body, status, answer, expected)
 			}
 		}
+		if status, answer := h.post(0, "/api/v1/count", `{"by":"group"}`); status != http.StatusBadRequest || !strings.Contains(answer, "not a field") {
+			h.Errorf("count answered %d: %s; expected 400 naming by", status, answer)
+		}
 		if status, answer := h.post(0, "/api/v1/append", "{}\n\n{\"time\":true}\n"); status != http.StatusBadRequest || !strings.Contains(answer, "line 3") {
 			h.Errorf("append answered %d: %s; expected 400 naming line 3", status, answer)
 		}
