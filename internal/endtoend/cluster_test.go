@@ -2,6 +2,8 @@ package endtoend
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -106,5 +108,18 @@ func TestRowsAndCursorsSurviveKill(t *testing.T) {
 		}
 		check(t, cluster.WaitReady(t.Context(), killed...))
 		verify()
+	}
+}
+
+func TestAppendsResumeAfterTheJournalDirectoryIsRemoved(t *testing.T) {
+	cluster, apiClient := startCluster(t, 1, shortDurations...)
+	check(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "journals")))
+	for range 10 {
+		_, err := apiClient.Append(t.Context(), []client.Row{{Body: "row"}})
+		check(t, err)
+	}
+	count, err := apiClient.Count(t.Context(), client.Query{}, client.Breakdown{})
+	if check(t, err); count.Total != 10 {
+		t.Errorf("%d rows are stored, expected 10", count.Total)
 	}
 }

@@ -255,7 +255,8 @@ func (s *Store) markFailing() (hasChanged bool) {
 	}
 	s.goroutines.Go(func() {
 		for sleep(s.ctx, probeInterval) == nil {
-			if vfs.WriteFileAtomically(s.FS, probeName, make([]byte, probeSize)) == nil && s.FS.Remove(probeName) == nil {
+			// The directory can have been removed while the node was running.
+			if s.FS.MakeDirectory(directory) == nil && vfs.WriteFileAtomically(s.FS, probeName, make([]byte, probeSize)) == nil && s.FS.Remove(probeName) == nil {
 				s.Logger.Info("journal writes work again")
 				s.isFailing.Store(false)
 				return
