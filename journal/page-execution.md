@@ -34,3 +34,25 @@ unanswered for 100 ms, or after 1.6 s in any case (a slow disk).
 Parts keep every copy of a hedged or retried batch as rows of its own, instead of merging them into one row with a set of
 positions. Readers must deduplicate across windows anyway, digests then add up trivially, and copies that differ (a
 retry after retention has passed some rows) need no special case. The cost is the disk space of the copies.
+
+## Changes after the baseline
+
+These went in together with changes to the engine, and **were not timed alone**; they remove work that profiles showed.
+
+- Frontiers are requested while the leader is read, and again only if it knows other unsealed shards. A frontier read
+  before the catalog is as good as one read after it: the shard was still unsealed later.
+- A round opens a large part only once the scan reaches it. Before, a newest-first page that the journal could fill also
+  scanned the previous window's part. A trace lookup takes one round instead of three.
+- All coordinators ask the same replica for a part. Preferring the local copy saved a call but decoded and cached each
+  block three times.
+- Fetched rows and pages use pooled buffers. They were over a third of all allocated bytes.
+
+## Tried and dropped
+
+| Attempt | Result |
+| --- | --- |
+| Prefetch the page after a sparse one (`alternatives/prefetch.patch`) | Continuation p99 39 → 41 ms on one VM and 54 → 161 ms on a noisier one, for 13 to 20% more CPU. One 70 s run per side, 5 nodes, 50,000 rows/s, 22 queries/s. |
+| `GOGC=400` | Ingest 5.7 and 5.2 µs per row at 100; 6.1 and 5.3 at 400. |
+| `GODEBUG=madvdontneed=0` | Ingest about 10% better and next pages 10 to 28%, export 5 to 12% worse, in two pairs of runs. Freed memory would count as resident, so it is not the default. |
+
+Not tried: decoding the blocks of a sparse page in parallel, and returning rows with the keys when one source fills a page.

@@ -11,7 +11,7 @@ disk, and an abandoned cursor would hold them for ever.
 | --- | --- |
 | A reference count per query, released at its end | Half of all cursors are abandoned, so it needs a timeout anyway, and a table that grows with cursors. |
 | A lease per query, renewed by each page | A slow pager that keeps renewing holds journals for an hour. |
-| A pin for one page only | Holds the least, but consecutive pages then switch between a journal and its Segment and lose warm caches, and it departs from the brief's one pin per query. |
+| A pin for one page only | Holds the least, but consecutive pages then switch between a journal and its Segment and lose warm caches, and it departs from the required one pin per query. |
 | **A lease per generation, never renewed by a continuation** | Chosen. |
 
 A snapshot names positions, not files, and parts keep each row's position. A pin is therefore only an optimization, and

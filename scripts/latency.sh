@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Starts NODE_COUNT nodes (default 30) on this machine and runs `tollway bench` with the given arguments on them.
+# Starts CLUSTER_SIZE nodes (default 30) on this machine and runs `tollway bench` with the given arguments on them.
 # TOLLWAY_BINARY selects another version of the nodes. KILL_AFTER kills the last node after that many seconds, and
 # sends it no load.
 set -euo pipefail
 
-node_count=${NODE_COUNT:-30}
+node_count=${CLUSTER_SIZE:-30}
 base_port=${BASE_PORT:-7400}
 work_directory=$(mktemp -d)
 trap 'kill "$launcher_pid" 2>/dev/null; wait; rm -rf "$work_directory"' EXIT
