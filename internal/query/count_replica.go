@@ -58,7 +58,7 @@ type tally struct {
 type tallyList []tally
 
 func (l tallyList) MarshalBinary() ([]byte, error) {
-	data, previousTime := make([]byte, 0, 20*len(l)), int64(0)
+	data, previousTime := appendUvarints(make([]byte, 0, 20*len(l)), uint64(len(l))), int64(0)
 	for _, entry := range l {
 		data = appendKey(data, row.Key{Time: entry.bucketStart, Node: entry.node, Sequence: entry.sequence}, previousTime)
 		data = appendUvarints(data, uint64(entry.position.Shard), uint64(entry.position.Offset), uint64(entry.valueIndex), uint64(entry.count))
@@ -67,11 +67,12 @@ func (l tallyList) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
-func (l *tallyList) UnmarshalBinary(data []byte) error {
-	return readList(data, func(reader *row.Reader, key row.Key) {
+func (l *tallyList) UnmarshalBinary(data []byte) (err error) {
+	*l, err = readList(data, func(reader *row.Reader, key row.Key) tally {
 		identity := tallyKey{readPosition(reader), key.Time, int(reader.ReadUvarint())}
-		*l = append(*l, tally{identity, key.Node, key.Sequence, int64(reader.ReadUvarint())})
+		return tally{identity, key.Node, key.Sequence, int64(reader.ReadUvarint())}
 	})
+	return err
 }
 
 func (r *replica) handleCount(ctx context.Context, request *countRequest) (*countResponse, error) {

@@ -60,6 +60,14 @@ type Page struct {
 	buffers [][]byte
 }
 
+// GetMemorySize returns the number of bytes that hold Rows.
+func (p *Page) GetMemorySize() (size int) {
+	for _, buffer := range p.buffers {
+		size += cap(buffer)
+	}
+	return size
+}
+
 // Release lets later pages reuse the memory of Rows. To call it is optional.
 func (p *Page) Release() {
 	for _, buffer := range p.buffers {

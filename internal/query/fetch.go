@@ -34,19 +34,7 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]
 
 // fetchBySource returns, for each source, the rows of a prefix of its hits. Each node gets a share of maxBytes.
 func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int, page *Page) (map[*source][][]byte, error) {
-	var sources []*source
-	keys := map[*source]keyList{}
-	for start, end := 0, 0; start < len(hits); start = end {
-		current := hits[start].source
-		list := keys[current]
-		if list == nil {
-			sources = append(sources, current)
-		}
-		for ; end < len(hits) && hits[end].source == current; end++ {
-			list = append(list, hits[end].key)
-		}
-		keys[current] = list
-	}
+	sources, keys := groupKeys(hits)
 	replies, err := dispatch(ctx, x, sources, func(ctx context.Context, address string, sources []*source) (*fetchResponse, error) {
 		request, keyCount := &fetchRequest{Sources: getNames(sources), Class: x.class}, 0
 		for _, requested := range sources {
@@ -71,4 +59,23 @@ func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int,
 		}
 	}
 	return fetched, err
+}
+
+// groupKeys returns the sources of hits in the order of their first hit, and the keys of each.
+func groupKeys(hits []hit) (sources []*source, keys map[*source]keyList) {
+	counts := map[*source]int{}
+	for _, next := range hits {
+		if counts[next.source]++; counts[next.source] == 1 {
+			sources = append(sources, next.source)
+		}
+	}
+	keys = make(map[*source]keyList, len(sources))
+	unused := make(keyList, len(hits))
+	for _, owner := range sources {
+		keys[owner], unused = unused[:0], unused[counts[owner]:]
+	}
+	for _, next := range hits {
+		keys[next.source] = append(keys[next.source], next.key)
+	}
+	return sources, keys
 }

@@ -84,20 +84,20 @@ type (
 )
 
 func (l keyList) MarshalBinary() ([]byte, error) {
-	data, previousTime := make([]byte, 0, 16*len(l)), int64(0)
+	data, previousTime := appendUvarints(make([]byte, 0, 16*len(l)), uint64(len(l))), int64(0)
 	for _, key := range l {
 		data, previousTime = appendKey(data, key, previousTime), key.Time
 	}
 	return data, nil
 }
 
-func (l *keyList) UnmarshalBinary(data []byte) error {
-	*l = make(keyList, 0, len(data)/12)
-	return readList(data, func(_ *row.Reader, key row.Key) { *l = append(*l, key) })
+func (l *keyList) UnmarshalBinary(data []byte) (err error) {
+	*l, err = readList(data, func(_ *row.Reader, key row.Key) row.Key { return key })
+	return err
 }
 
 func (l matchList) MarshalBinary() ([]byte, error) {
-	data, previousTime := make([]byte, 0, 24*len(l)), int64(0)
+	data, previousTime := appendUvarints(make([]byte, 0, 24*len(l)), uint64(len(l))), int64(0)
 	for _, match := range l {
 		data, previousTime = appendKey(data, match.Key, previousTime), match.Key.Time
 		data = appendUvarints(data, uint64(match.Position.Shard), uint64(match.Position.Offset), uint64(match.Source))
@@ -105,24 +105,29 @@ func (l matchList) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
-func (l *matchList) UnmarshalBinary(data []byte) error {
-	*l = make(matchList, 0, len(data)/16)
-	return readList(data, func(reader *row.Reader, key row.Key) {
-		*l = append(*l, segment.Match{Key: key, Position: readPosition(reader), Source: int(reader.ReadUvarint())})
+func (l *matchList) UnmarshalBinary(data []byte) (err error) {
+	*l, err = readList(data, func(reader *row.Reader, key row.Key) segment.Match {
+		return segment.Match{Key: key, Position: readPosition(reader), Source: int(reader.ReadUvarint())}
 	})
+	return err
 }
 
-// readList reads elements that each start with a key.
-func readList(data []byte, readElement func(*row.Reader, row.Key)) error {
+// readList reads a count and that many elements, which each start with a key.
+func readList[T any](data []byte, readElement func(*row.Reader, row.Key) T) ([]T, error) {
 	reader := &row.Reader{Rest: data}
-	for key := (row.Key{}); len(reader.Rest) > 0; {
+	count := reader.ReadUvarint()
+	if count > uint64(len(data)) {
+		return nil, errMalformedList
+	}
+	elements, key := make([]T, count), row.Key{}
+	for index := range elements {
 		key = readKey(reader, key.Time)
-		readElement(reader, key)
+		elements[index] = readElement(reader, key)
 	}
-	if reader.Failed {
-		return errMalformedList
+	if reader.Failed || len(reader.Rest) > 0 {
+		return nil, errMalformedList
 	}
-	return nil
+	return elements, nil
 }
 
 func appendKey(dst []byte, key row.Key, baseTime int64) []byte {

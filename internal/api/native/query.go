@@ -1,15 +1,22 @@
 package native
 
 import (
+	"bufio"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
-	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/query"
 	"github.com/tovana/tollway/internal/row"
 )
+
+// chunkSize is the size of a page's writes. It fits the processor's cache, unlike a copy of the whole page.
+const chunkSize = 128 << 10
+
+var chunkWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkSize) }}
 
 type queryRequest struct {
 	selection
@@ -87,18 +94,24 @@ func (s *Server) writePage(w http.ResponseWriter, page *query.Page, duration tim
 		return err
 	}
 	const opening, separator, closing = `{"rows":[`, ",\n", "\n],"
-	size := len(opening) + len(closing) + len(trailer)
+	size := len(opening) + len(closing) + len(trailer) - min(1, len(page.Rows))
 	for _, encoded := range page.Rows {
 		size += len(separator) + len(encoded)
 	}
-	body := append(bufferpool.Get(size)[:0], opening...)
-	defer bufferpool.Put(body)
+	defer page.Release()
+	defer s.responses.reserve(w, int64(page.GetMemorySize()+chunkSize), s.MaxResponseBytes)()
+	writeHeader(w, http.StatusOK, size)
+	body := chunkWriters.Get().(*bufio.Writer)
+	defer chunkWriters.Put(body)
+	body.Reset(w)
+	defer body.Reset(nil)
+	_, _ = body.WriteString(opening) // A failed write means that the client has disconnected.
 	for index, encoded := range page.Rows {
-		body = append(append(body, separator[max(0, 1-index):]...), encoded...) // The first row has no comma.
+		_, _ = body.WriteString(separator[max(0, 1-index):]) // The first row has no comma.
+		_, _ = body.Write(encoded)
 	}
-	page.Release()
-	body = append(append(append(body, closing...), trailer[1:]...), '\n')
-	s.responses.writeBody(w, body, s.MaxResponseBytes)
+	_, _ = fmt.Fprintf(body, "%s%s\n", closing, trailer[1:])
+	_ = body.Flush()
 	return nil
 }
 

@@ -26,10 +26,11 @@ type pendingWrite struct {
 	startedAt  time.Time
 }
 
-// writeBody writes a response of 200 within a budget of maxBytes.
-func (b *responseBudget) writeBody(w http.ResponseWriter, body []byte, maxBytes int64) {
-	current := &pendingWrite{http.NewResponseController(w), int64(cap(body)), time.Now()}
+// reserve counts a response that holds size bytes against a budget of maxBytes, until release is called.
+func (b *responseBudget) reserve(w http.ResponseWriter, size, maxBytes int64) (release func()) {
+	current := &pendingWrite{http.NewResponseController(w), size, time.Now()}
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	element := b.writes.PushBack(current)
 	for b.size += current.size; b.size > maxBytes; {
 		oldest := b.writes.Front().Value.(*pendingWrite)
@@ -39,11 +40,11 @@ func (b *responseBudget) writeBody(w http.ResponseWriter, body []byte, maxBytes 
 		_ = oldest.controller.SetWriteDeadline(time.Now()) // A writer without deadlines has no slow client.
 		b.removeLocked(b.writes.Front())
 	}
-	b.mutex.Unlock()
-	writeBody(w, http.StatusOK, body)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.removeLocked(element)
+	return func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.removeLocked(element)
+	}
 }
 
 // removeLocked can be called twice for one element.

@@ -35,7 +35,8 @@ func TestOldestSlowResponsesAreAbortedBeyondTheBudget(t *testing.T) {
 		for index := range writers {
 			writers[index] = &stalledWriter{httptest.NewRecorder(), make(chan struct{})}
 			go func() {
-				budget.writeBody(writers[index], make([]byte, 128), 256)
+				defer budget.reserve(writers[index], 128, 256)()
+				writeBody(writers[index], http.StatusOK, make([]byte, 128))
 				ended = append(ended, index)
 			}()
 			time.Sleep(minWriteTime)

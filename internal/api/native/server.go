@@ -73,12 +73,16 @@ func WriteJSON(w http.ResponseWriter, value any) error {
 }
 
 func writeBody(w http.ResponseWriter, status int, body []byte) {
+	writeHeader(w, status, len(body))
+	w.Write(body)
+}
+
+func writeHeader(w http.ResponseWriter, status, bodySize int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Header().Set("Content-Length", strconv.Itoa(bodySize))
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // A writer without deadlines has no slow client.
 	w.WriteHeader(status)
-	w.Write(body)
 }
 
 // ReadJSON decodes a request body that is one JSON object with known fields. An empty body is an empty object.
