@@ -76,10 +76,8 @@ func callLeader[Request, Response any](
 ) (*Response, error) {
 	address := *client.leader.Load()
 	for {
-		attemptCtx, cancel := context.WithCancel(ctx)
-		timer := time.AfterFunc(leaderCheckInterval, func() { client.cancelOnLeaderChange(attemptCtx, cancel, address) })
+		attemptCtx, cancel := client.cancelOnLeaderChange(ctx, address)
 		response, err := method.Call(attemptCtx, client.endpoint, address, request)
-		timer.Stop()
 		cancel()
 		if code := failure.GetCode(err); code != failure.Unavailable && code != failure.NotLeader {
 			return response, err
@@ -94,26 +92,18 @@ func callLeader[Request, Response any](
 	}
 }
 
-// cancelOnLeaderChange ends a call to a paused or disconnected leader as soon as a successor exists.
-func (c *leaderClient) cancelOnLeaderChange(ctx context.Context, cancel func(), address string) {
-	for c.findLeader(ctx) == address && schedule.Sleep(ctx, leaderRetryDelay) {
-		continue
-	}
-	cancel()
-}
-
-// cancelOnQuorumLoss calls cancel once most voters are unreachable, as when the whole cluster stops.
-func (c *leaderClient) cancelOnQuorumLoss(ctx context.Context, cancel func()) {
-	defer cancel()
-	for schedule.Sleep(ctx, leaderCheckInterval) {
-		voters, failureCount := *c.voters.Load(), 0
-		for _, address := range voters {
-			if _, err := statusMethod.Call(ctx, c.endpoint, address, &struct{}{}); err != nil {
-				failureCount++
-			}
+// cancelOnLeaderChange returns the context of a call to the leader at address. It ends once a successor exists, so that
+// a paused or disconnected leader does not hold the call.
+func (c *leaderClient) cancelOnLeaderChange(ctx context.Context, address string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(leaderCheckInterval, func() {
+		for c.findLeader(ctx) == address && schedule.Sleep(ctx, leaderRetryDelay) {
+			continue
 		}
-		if 2*failureCount >= len(voters) {
-			return
-		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
 	}
 }

@@ -29,13 +29,11 @@ func (m *Member) CatchUp(ctx context.Context, number uint64) (*catalog.Generatio
 	defer cancel()
 	timer := time.AfterFunc(streamDelay, func() {
 		for m.Current().Number < number && ctx.Err() == nil {
-			callCtx, cancelCall := context.WithCancel(ctx)
 			leader := *m.client.leader.Load()
-			check := time.AfterFunc(leaderCheckInterval, func() { m.client.cancelOnLeaderChange(callCtx, cancelCall, leader) })
+			callCtx, cancelCall := m.client.cancelOnLeaderChange(ctx, leader)
 			if m.pullUpdate(callCtx, leader) != nil && schedule.Sleep(ctx, leaderRetryDelay) {
 				m.client.findLeader(ctx)
 			}
-			check.Stop()
 			cancelCall()
 		}
 	})

@@ -40,6 +40,7 @@ func TestOldestSlowResponsesAreAbortedBeyondTheBudget(t *testing.T) {
 				ended = append(ended, index)
 			}()
 			time.Sleep(minWriteTime)
+			synctest.Wait()
 		}
 		if expected := []int{0, 1}; !slices.Equal(ended, expected) {
 			t.Errorf("responses %v were aborted, expected %v", ended, expected)
