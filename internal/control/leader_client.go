@@ -107,3 +107,19 @@ func (c *leaderClient) cancelOnLeaderChange(ctx context.Context, address string)
 		cancel()
 	}
 }
+
+// cancelOnQuorumLoss calls cancel once most voters are unreachable, as when the whole cluster stops.
+func (c *leaderClient) cancelOnQuorumLoss(ctx context.Context, cancel func()) {
+	defer cancel()
+	for schedule.Sleep(ctx, leaderCheckInterval) {
+		voters, failureCount := *c.voters.Load(), 0
+		for _, address := range voters {
+			if _, err := statusMethod.Call(ctx, c.endpoint, address, &struct{}{}); err != nil {
+				failureCount++
+			}
+		}
+		if 2*failureCount >= len(voters) {
+			return
+		}
+	}
+}
