@@ -167,7 +167,7 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	frontend.activate(&native.Server{
 		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
 		Writer: intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry}),
-		Engine: query.NewEngine(query.Config{Endpoint: n.endpoint, Member: n.member, Journals: n.journals, CoreCount: n.CoreCount}),
+		Engine: query.NewEngine(query.Config{Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Self: self.Node, CoreCount: n.CoreCount}),
 	})
 
 	if _, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {

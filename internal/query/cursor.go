@@ -22,6 +22,7 @@ const (
 
 	descendingFlag      = 1
 	allowIncompleteFlag = 2
+	denseFlag           = 4
 )
 
 var cursorEncoding = base64.RawURLEncoding.Strict()
@@ -37,6 +38,8 @@ type cursor struct {
 	// Remaining holds the keys that no page has covered yet.
 	Remaining row.Range
 	Gaps      []Gap
+	// IsDense is a hint: the last page returned a large share of the rows that it scanned.
+	IsDense bool
 }
 
 // addGap records a gap once, within the query's range. It leaves the previous Gaps slice unchanged.
@@ -64,6 +67,9 @@ func (c *cursor) encode(key []byte) string {
 	}
 	if c.Query.AllowIncomplete {
 		flags |= allowIncompleteFlag
+	}
+	if c.IsDense {
+		flags |= denseFlag
 	}
 	data := appendUvarints([]byte{cursorVersion}, flags, c.FirstGeneration, c.NewestGeneration, uint64(c.Snapshot.LastShard))
 	data = row.AppendBytes(data, []byte(c.Query.Filter))
@@ -94,7 +100,7 @@ func decodeCursor(encoded string, key []byte) (cursor, error) {
 	}
 	reader := &row.Reader{Rest: data[1:size]}
 	flags := reader.ReadUvarint()
-	c := cursor{FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint()}
+	c := cursor{FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint(), IsDense: flags&denseFlag != 0}
 	c.Snapshot.LastShard = row.ShardID(reader.ReadUvarint())
 	c.Query = Query{
 		Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),

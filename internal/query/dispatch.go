@@ -201,11 +201,16 @@ func (e *Engine) waitUntilSlow(ctx context.Context, node row.NodeID, address str
 }
 
 // rankReplicas orders the nodes to ask for a source. All coordinators ask the same one first, so that only one
-// replica indexes a shard or caches a part. For a shard that is a follower, which spares the sequencer.
+// replica indexes a shard or caches a part. For a shard that is a follower, which spares the sequencer. A
+// dense query decodes few blocks for a page, so it gains more from saving the transfer if this node has the part.
 func (x *execution) rankReplicas(pending *source) []row.NodeID {
 	newest := x.Member.Current()
 	var nodes []row.NodeID
+	var preferred row.NodeID
 	if pending.part != nil {
+		if x.cursor.IsDense {
+			preferred = x.Self
+		}
 		copyset := newest.Copysets[pending.part.Copyset]
 		first := int(pending.Info.ContentHash % uint64(len(copyset.Nodes)))
 		nodes = slices.Concat(copyset.Nodes[first:], copyset.Nodes[:first], copyset.Leaving)
@@ -213,7 +218,7 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 		nodes = pending.shard.GetNodes()
 		nodes = append(nodes[1:], nodes[0])
 	}
-	nodes = newest.RankReplicas(nodes, 0)
+	nodes = newest.RankReplicas(nodes, preferred)
 	getRank := func(node row.NodeID) int {
 		if failedAt, ok := x.unresponsive.Load(node); ok && time.Since(failedAt.(time.Time)) < avoidanceTime {
 			return 1

@@ -107,6 +107,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Member   *control.Member
 	Journals *journal.Client
+	Self     row.NodeID
 	// CoreCount scales the number of pages that run at once.
 	CoreCount int
 }

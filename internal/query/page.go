@@ -17,6 +17,8 @@ const (
 	maxRowBudget       = 1 << 56
 	minScanBudget      = 50 * time.Millisecond
 	maxCoverageSources = 100
+	// denseRatio is the most rows that a dense page scans for each that it returns.
+	denseRatio = 5
 )
 
 // hit is a matching key and a source that holds its row.
@@ -74,6 +76,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		page.Coverage.ScannedTo = page.Coverage.Range.Low.Time
 	}
 	page.Gaps, x.cursor.Remaining = x.cursor.Gaps, remaining
+	x.cursor.IsDense = page.Stats.RowsScanned <= int64(denseRatio*len(page.Rows))
 	if !remaining.IsEmpty() {
 		page.NextCursor = x.cursor.encode(x.generation.Settings.CursorKey)
 	}
