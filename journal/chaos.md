@@ -35,6 +35,30 @@ not enter the overload again, so only the regression test shows that the last fi
 - `single` gave an append p99 of 32 to 214 ms on a machine with other load (4 cores, seal interval 5 s), and 9 to 21 ms
   on an idle one (8 cores, 20 s). The three differences were not separated.
 
+## On the shared log
+
+Commit `7060702`, each run on an 8-core VM of its own with ext4, 7 nodes.
+
+| `tollway chaos` flags | Faults | Rows checked | Result |
+| --- | --- | --- | --- |
+| `--seed 1` to `4 --duration 10m --rows-per-second 15000 --queries-per-second 30` | 669, 700, 663, 647 | 33.9, 34.4, 33.1, 35.5 million | No violation or gap; healed in 39 to 42 s |
+| `--profile single --seal-interval 20s --duration 8m --seed 5` | 154 | 15.2 million | No failure on a healthy node; append p99 9.0 to 27.6 ms in 48 intervals; healed in 162 s, which is eight idle intervals |
+| `--profile quorum --quorum-loss 5m --duration 5m10s --seal-interval 20s --seed 5` | 1 | 7.7 million | 0 of 33,718 appends failed; p99 at most 27 ms during the loss and 165 ms just after; healed in 37 s |
+
+## Separate machines
+
+Nine 2-core VMs with one node each, five of them voters, and `tollway bench --duration 380s --scale 0.01
+--queries-per-second 15 --keyed-share 0.5` on a tenth. Power loss dropped unsynced writes. In order: power loss of a voter;
+a voter cut off; a one-way partition; a 10 s pause; power loss of all nine; a split of four against five; power loss of all;
+a voter's machine destroyed; power loss of a non-voter, then of a second voter; power loss of all eight.
+
+| Code | Acknowledged rows | Rows checked | Violations | Afterwards |
+| --- | --- | --- | --- | --- |
+| `839157a`, a file per shard | 10,802,992 | 19,637,052 | 0 | No gap; `admin verify` clean, with the voter back on an empty disk |
+| `7060702`, the shared log | 10,774,672 | 19,535,289 | 0 | The same |
+
+The load kept going to the faulty nodes, so about 10% of requests failed, and these runs say nothing about latency.
+
 ## Open
 
 - After the five-minute quorum loss, nodes reached their 2 GiB memory limit, and for about 35 s some queries timed out.

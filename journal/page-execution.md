@@ -46,6 +46,21 @@ These went in together with changes to the engine, and **were not timed alone**;
 - All coordinators ask the same replica for a part. Preferring the local copy saved a call but decoded and cached each
   block three times.
 - Fetched rows and pages use pooled buffers. They were over a third of all allocated bytes.
+- Pages are streamed in 128 KiB chunks instead of being copied whole, and key lists are sized exactly.
+
+## The local copy or one replica
+
+One replica per part made exports and next pages on three nodes slower than the baseline, where every read was local.
+Both were built and run alternately, one pair of runs per VM.
+
+| Continuations read a part from | Export, thousand rows per CPU-second, 4 pairs | Next page, ms | Reference mix, continuation p99, ms |
+| --- | --- | --- | --- |
+| One replica | 153 to 247 | 4.4 to 11.2 | 40 to 87 |
+| The local copy | 262 to 409; better in all pairs | 3.2 to 8.7 | 60 to 155; worse in all 6 pairs |
+| **The local copy if the last page was dense** | see `docs/performance.md` | | 31 to 108 against 30 to 89; better in 5 of 8 pairs |
+
+A sparse page decodes dozens of blocks, so it needs the shared cache. A dense page decodes one, and pays more for its
+transfer. The cursor carries one bit for this.
 
 ## Tried and dropped
 

@@ -126,3 +126,11 @@ The first seed that named each bug, in one native run. The last three run only w
 One build holds all bugs, each behind a variable; a build per bug would cost more than the runs. The store has no seeded
 bug for `outside_query`, `altered_row`, `unstable_row` or `unstable_cursor`; the reference server in `internal/bench`
 has. Computation takes no virtual time, so the simulation cannot check append latency under query load.
+
+## 10,000 replayable seeds
+
+Seeds 1 to 10,080 of `TestDeterministic` passed on commit `7060702`, in 36 slices of 280 on 8-core VMs, in under 8 minutes.
+Each seed injected about 10 faults and checked about 1,400 rows.
+
+The race detector does not see those runs. `TestNative` under `-race` found one race, on the leader's address in a
+retried call. After the fix, seeds 100 to 199 passed under `-race`.
