@@ -149,7 +149,7 @@ func TestJournalServesConcurrentCallers(t *testing.T) {
 		group.Go(func() {
 			for length := caller; length <= len(batches); length += 12 {
 				sources := []Source{getPrefix(t, index, batches, length)}
-				if err := compareScan(t, sources, ScanRequest{Range: row.FullRange()}, model[:100*length]); err != nil || index.GetMemorySize() <= 0 {
+				if err := compareScan(t, sources, ScanRequest{Range: row.FullRange()}, model[:100*length]); err != nil || index.GetMemorySize() < int64(length*batchOverhead) {
 					t.Errorf("length %d: error %v, memory size %d", length, err, index.GetMemorySize())
 				}
 			}
