@@ -30,6 +30,7 @@ type Edit struct {
 	DeclareLost    *DeclareLost    `cbor:",omitempty"`
 	Recover        *Recover        `cbor:",omitempty"`
 	AcceptGaps     *AcceptGaps     `cbor:",omitempty"`
+	Import         *Import         `cbor:",omitempty"`
 }
 
 // Apply returns the generation that follows previous, or a Conflict error if the edit's precondition does not hold.
@@ -85,6 +86,8 @@ func (e Edit) applyTo(g *Generation) error {
 		return e.Recover.applyTo(g)
 	case e.AcceptGaps != nil:
 		return e.AcceptGaps.applyTo(g)
+	case e.Import != nil:
+		return e.Import.applyTo(g)
 	}
 	return newConflict("edit has no known field")
 }

@@ -40,8 +40,11 @@ type commands struct {
 	Serve   serveCommand   `cmd:"" help:"Run one node."`
 	Append  appendCommand  `cmd:"" help:"Append rows from JSON Lines files or standard input."`
 	Query   queryCommand   `cmd:"" help:"Print every row that matches a query, from one snapshot."`
+	Export  exportCommand  `cmd:"" help:"Write every row that matches a query to a JSON Lines, CSV or Parquet file."`
 	Catalog catalogCommand `cmd:"" help:"Show the catalog: nodes, sources, pins and gaps."`
 	Admin   adminCommand   `cmd:"" help:"Drain or remove a node, change voters, verify data, or recover a lost quorum."`
+	Backup  backupCommand  `cmd:"" help:"Copy one generation to a directory, reusing what it already holds."`
+	Restore restoreCommand `cmd:"" help:"Load a backup into an empty cluster."`
 	Bench   benchCommand   `cmd:"" help:"Generate load, measure latency and check every answer."`
 	Compare compareCommand `cmd:"" help:"Measure the efficiency of an empty cluster, side by side with VictoriaLogs."`
 	Chaos   chaosCommand   `cmd:"" help:"Inject faults into a temporary cluster under load, and check every answer."`

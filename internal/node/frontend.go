@@ -16,8 +16,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 
+	"github.com/tovana/tollway/internal/api/loki"
 	"github.com/tovana/tollway/internal/api/native"
 	"github.com/tovana/tollway/internal/api/otlp"
+	"github.com/tovana/tollway/internal/api/ui"
 	"github.com/tovana/tollway/internal/failure"
 )
 
@@ -29,16 +31,6 @@ const (
 	// drainTimeout bounds the wait for running requests when the node stops.
 	drainTimeout = 2 * time.Second
 )
-
-const indexPage = `Tollway
-
-POST /v1/logs, /v1/metrics, /v1/traces   OTLP, protobuf or JSON
-POST /api/v1/append                      Rows as JSON Lines
-POST /api/v1/query                       One page
-POST /api/v1/count                       An exact count
-GET  /api/v1/catalog                     Sources, pins, nodes and gaps
-GET  /readyz, /healthz, /metrics         Readiness, liveness, Prometheus metrics
-`
 
 // frontend owns the listeners for clients. They open first, so that a busy port fails at once and a starting node
 // answers 503.
@@ -63,7 +55,7 @@ func (n *node) startFrontend() (*frontend, error) {
 	}
 	f := &frontend{node: n, mux: http.NewServeMux(), grpcListener: grpcListener}
 	f.mux.Handle("/", native.Handler(f.handleUnknownRoute))
-	f.mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(indexPage)) })
+	ui.Register(f.mux)
 	f.mux.Handle("GET /readyz", native.Handler(func(w http.ResponseWriter, _ *http.Request) error {
 		if !n.isReady.Load() {
 			return failure.Errorf(failure.Unavailable, "node is joining, restoring its copies or stopping")
@@ -100,7 +92,7 @@ func (f *frontend) handleUnknownRoute(w http.ResponseWriter, r *http.Request) er
 	}
 	switch {
 	case len(allowed) == 0:
-		return failure.Errorf(failure.NotFound, "path %q does not exist; GET / lists the endpoints", r.URL.Path)
+		return failure.Errorf(failure.NotFound, "path %q does not exist", r.URL.Path)
 	case slices.Contains(allowed, r.Method):
 		f.mux.ServeHTTP(w, r) // The route was added after the lookup.
 		return nil
@@ -112,6 +104,7 @@ func (f *frontend) handleUnknownRoute(w http.ResponseWriter, r *http.Request) er
 // activate starts to serve the data APIs.
 func (f *frontend) activate(api *native.Server) {
 	api.Register(f.mux)
+	loki.Register(f.mux, api)
 	otlp.RegisterHTTP(f.mux, api.Writer)
 	f.isActive.Store(true)
 	f.grpcServer = otlp.NewGRPCServer(api.Writer)

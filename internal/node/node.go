@@ -13,6 +13,7 @@ import (
 
 	"github.com/tovana/tollway/internal/api/admin"
 	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/backup"
 	"github.com/tovana/tollway/internal/builder"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/control"
@@ -164,6 +165,7 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	})
 	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
 	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
+	backup.Server{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
 	frontend.activate(&native.Server{
 		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
 		Writer: intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry}),

@@ -1,0 +1,7 @@
+package cli
+
+import "errors"
+
+type backupCommand struct{}
+
+func (*backupCommand) Run() error { return errors.ErrUnsupported }
