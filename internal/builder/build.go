@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
@@ -16,8 +14,6 @@ import (
 )
 
 const (
-	// sliceSize is the decoded size of the share of a journal that one goroutine builds.
-	sliceSize = 256 << 20
 	// strideSize is the decoded size after which a slice has read the same fraction of every shard. Shards fill at
 	// similar rates, so this keeps the parts of one window nearly disjoint in time.
 	strideSize = 4 << 20
@@ -25,32 +21,36 @@ const (
 	minLateness = 2 * time.Second
 )
 
-// buildParts writes, verifies and stores the parts of a build, and returns them by index.
-func (b *builder) buildParts(ctx context.Context, generation *catalog.Generation, build *catalog.Build) ([]catalog.PartInfo, error) {
+// buildParts writes, verifies and stores the parts of one slice of a build, and returns them by index.
+func (b *builder) buildParts(ctx context.Context, generation *catalog.Generation, build *catalog.Build, sliceIndex int) ([]catalog.PartInfo, error) {
 	input, err := generation.GetBuildInput(build.Windows, build.Inputs)
 	if err != nil {
 		return nil, err
 	}
+	w, err := b.workspaces.acquireWorkspace(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer b.workspaces.releaseWorkspace(w)
 	lateness := int64(max(generation.Settings.SealInterval/2, minLateness))
-	boundaries := []int64{input.Output.OpenTime - lateness, max(input.Output.OpenTime, input.Output.CloseTime) + lateness}
-	output := &output{builder: b, build: build, nodes: generation.Copysets[build.Copyset].Nodes}
-	workers, ctx := errgroup.WithContext(ctx)
-	startSlice := func(read func(*slice) error) {
-		workers.Go(func() error { return b.buildSlice(ctx, boundaries, output, read) })
-	}
-	if input.Journal == nil {
-		startSlice(func(s *slice) error { return b.readParts(ctx, s, generation, input.Parts) })
+	output := &output{builder: b, build: build, sliceIndex: sliceIndex, nodes: generation.Copysets[build.Slices[sliceIndex].Copyset].Nodes}
+	s := &slice{workspace: w, pool: b.Pool, index: uint64(sliceIndex), count: uint64(len(build.Slices))}
+	s.Builder = segment.NewBuilder(segment.BuilderOptions{
+		Boundaries: []int64{input.Output.OpenTime - lateness, max(input.Output.OpenTime, input.Output.CloseTime) + lateness},
+		Workspace:  &w.Workspace,
+		Yield:      func() { s.task.Yield() },
+		Emit: func(content []byte, info catalog.PartInfo) error {
+			return s.task.Block(func() error { return output.storePart(ctx, content, info) })
+		},
+	})
+	if input.Journal != nil {
+		err = b.readJournal(ctx, s, input.Journal)
 	} else {
-		size := input.Journal.SumSeals().DecodedSize
-		sliceCount := size/sliceSize + 1
-		stridesPerSlice := size/sliceCount/strideSize + 1
-		for index := range sliceCount {
-			startSlice(func(s *slice) error {
-				return b.readJournal(ctx, s, input.Journal, index*stridesPerSlice, (index+1)*stridesPerSlice, sliceCount*stridesPerSlice)
-			})
-		}
+		err = b.readParts(ctx, s, generation, input.Parts)
 	}
-	err = workers.Wait()
+	if err == nil {
+		err = s.compute(ctx, s.Finish)
+	}
 	return output.parts, err
 }
 
@@ -60,6 +60,8 @@ type slice struct {
 	*workspace
 	pool *schedule.Pool
 	task *schedule.Task
+	// index is the slice's position among the count slices of its build.
+	index, count uint64
 }
 
 func (s *slice) compute(ctx context.Context, work func() error) (err error) {
@@ -70,30 +72,11 @@ func (s *slice) compute(ctx context.Context, work func() error) (err error) {
 	return work()
 }
 
-func (b *builder) buildSlice(ctx context.Context, boundaries []int64, output *output, read func(*slice) error) error {
-	w, err := b.workspaces.acquireWorkspace(ctx)
-	if err != nil {
-		return err
-	}
-	defer b.workspaces.releaseWorkspace(w)
-	s := &slice{workspace: w, pool: b.Pool}
-	s.Builder = segment.NewBuilder(segment.BuilderOptions{
-		Boundaries: boundaries,
-		Workspace:  &w.Workspace,
-		Yield:      func() { s.task.Yield() },
-		Emit: func(content []byte, info catalog.PartInfo) error {
-			return s.task.Block(func() error { return output.storePart(ctx, content, info) })
-		},
-	})
-	if err := read(s); err != nil {
-		return err
-	}
-	return s.compute(ctx, s.Finish)
-}
-
-// readJournal adds the strides [firstStride, endStride) of strideCount equal fractions of each shard.
-func (b *builder) readJournal(ctx context.Context, s *slice, journal *catalog.Journal, firstStride, endStride, strideCount uint64) error {
-	for stride := firstStride; stride < endStride; stride++ {
+// readJournal adds the slice's fraction of each shard.
+func (b *builder) readJournal(ctx context.Context, s *slice, journal *catalog.Journal) error {
+	stridesPerSlice := journal.SumSeals().DecodedSize/s.count/strideSize + 1
+	strideCount := s.count * stridesPerSlice
+	for stride := s.index * stridesPerSlice; stride < (s.index+1)*stridesPerSlice; stride++ {
 		for _, shard := range journal.Shards {
 			length := uint64(shard.Seal.Length)
 			from, to := uint32(length*stride/strideCount), uint32(length*(stride+1)/strideCount)
@@ -130,9 +113,11 @@ func (s *slice) addBatches(position row.Position) error {
 	return nil
 }
 
+// readParts adds the slice's fraction of the parts.
 func (b *builder) readParts(ctx context.Context, s *slice, generation *catalog.Generation, parts []*catalog.Part) error {
 	slices.SortFunc(parts, func(a, b *catalog.Part) int { return cmp.Compare(a.Info.Summary.MaxTime, b.Info.Summary.MaxTime) })
-	for _, part := range parts {
+	partCount := uint64(len(parts))
+	for _, part := range parts[partCount*s.index/s.count : partCount*(s.index+1)/s.count] {
 		content, err := b.Store.ReadPart(ctx, generation, part)
 		if content == nil {
 			return err

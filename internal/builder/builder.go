@@ -40,30 +40,37 @@ type builder struct {
 	outcomes   *prometheus.CounterVec
 }
 
-// Run runs the node's builds until ctx ends. A build stops when the catalog no longer lists it.
+type sliceID struct {
+	build catalog.BuildID
+	index int
+}
+
+// Run runs the node's slices of builds until ctx ends. A slice stops when the catalog no longer lists it as unfinished.
 func Run(ctx context.Context, config Config) {
 	b := &builder{
 		Config: config, workspaces: workspacePool{slots: semaphore.NewWeighted(int64(config.Concurrency))},
 		outcomes: promauto.With(config.Registerer).NewCounterVec(
-			prometheus.CounterOpts{Name: "tollway_builds_total", Help: "Builds that this node ended, by outcome."}, []string{"outcome"}),
+			prometheus.CounterOpts{Name: "tollway_builds_total", Help: "Slices of builds that this node ended, by outcome."}, []string{"outcome"}),
 	}
 	defer b.workspaces.stopTimers()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	running := map[catalog.BuildID]context.CancelFunc{}
+	running := map[sliceID]context.CancelFunc{}
 	for {
 		generation, replaced := config.Catalog.Watch()
 		for id, cancel := range running {
-			if generation.GetBuild(id) == nil {
+			if build := generation.GetBuild(id.build); build == nil || build.Slices[id.index].IsFinished {
 				cancel()
 				delete(running, id)
 			}
 		}
 		for _, build := range generation.Builds {
-			if build.Builder == config.Self && running[build.ID] == nil {
-				buildCtx, cancel := context.WithCancel(ctx)
-				running[build.ID] = cancel
-				goroutines.Go(func() { b.runBuild(buildCtx, generation, build) })
+			for index, slice := range build.Slices {
+				if id := (sliceID{build.ID, index}); slice.Builder == config.Self && !slice.IsFinished && running[id] == nil {
+					sliceCtx, cancel := context.WithCancel(ctx)
+					running[id] = cancel
+					goroutines.Go(func() { b.runSlice(sliceCtx, generation, build, index) })
+				}
 			}
 		}
 		select {
@@ -74,13 +81,13 @@ func Run(ctx context.Context, config Config) {
 	}
 }
 
-func (b *builder) runBuild(ctx context.Context, generation *catalog.Generation, build *catalog.Build) {
-	parts, err := b.buildParts(ctx, generation, build)
+func (b *builder) runSlice(ctx context.Context, generation *catalog.Generation, build *catalog.Build, index int) {
+	parts, err := b.buildParts(ctx, generation, build, index)
 	if err == nil {
 		b.outcomes.WithLabelValues("built").Inc()
-		_, err = b.Catalog.Propose(ctx, catalog.Edit{FinishBuild: &catalog.FinishBuild{ID: build.ID, Parts: parts}})
+		_, err = b.Catalog.Propose(ctx, catalog.Edit{FinishBuild: &catalog.FinishBuild{ID: build.ID, Slice: index, Parts: parts}})
 	}
-	// ctx ends once the build leaves the catalog, which also follows a success whose reply was lost.
+	// ctx ends once the catalog has the slice's outcome, which also follows a success whose reply was lost.
 	if err == nil || !schedule.Sleep(ctx, retryDelay) {
 		return
 	}

@@ -13,21 +13,19 @@ import (
 	"github.com/tovana/tollway/internal/store"
 )
 
-// output numbers the parts of one build and stores them on its copyset.
+// output numbers the parts of one slice and stores them on its copyset.
 type output struct {
-	builder *builder
-	build   *catalog.Build
-	nodes   []row.NodeID
-	mutex   sync.Mutex
-	parts   []catalog.PartInfo
+	builder    *builder
+	build      *catalog.Build
+	sliceIndex int
+	nodes      []row.NodeID
+	parts      []catalog.PartInfo
 }
 
 // storePart returns once a second node has verified the part and the required number of nodes have made it durable.
 func (o *output) storePart(ctx context.Context, content []byte, info catalog.PartInfo) error {
-	o.mutex.Lock()
-	id := catalog.PartID{Build: o.build.ID, Index: uint32(len(o.parts))}
+	id, requiredCopies := o.build.GetPartID(o.sliceIndex, len(o.parts)), o.build.Slices[o.sliceIndex].RequiredCopies
 	o.parts = append(o.parts, info)
-	o.mutex.Unlock()
 
 	generation, self := o.builder.Catalog.Current(), o.builder.Self.Node
 	nodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node row.NodeID) bool { return !generation.IsUp(node) })
@@ -50,8 +48,8 @@ func (o *output) storePart(ctx context.Context, content []byte, info catalog.Par
 			isVerified = isVerified || nodes[index] == verifier
 		}
 	}
-	if copyCount < o.build.RequiredCopies || !isVerified {
-		return errors.Join(fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, o.build.RequiredCopies, isVerified), errors.Join(results...))
+	if copyCount < requiredCopies || !isVerified {
+		return errors.Join(fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, requiredCopies, isVerified), errors.Join(results...))
 	}
 	return nil
 }

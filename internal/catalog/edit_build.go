@@ -6,36 +6,54 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// StartBuild allocates a build, and a copyset if none has these nodes.
+// StartBuild allocates a build with one slice for each placement.
 type StartBuild struct {
 	Windows
-	Inputs         []PartID
+	Inputs     []PartID
+	Placements []SlicePlacement
+}
+
+// SlicePlacement names the builder of a slice and the nodes that store its parts.
+type SlicePlacement struct {
 	Builder        Replica
 	Nodes          []row.NodeID
 	RequiredCopies int
 }
 
 func (e *StartBuild) applyTo(g *Generation) error {
-	if err := g.checkPlacement(e.Nodes); err != nil {
-		return err
-	}
-	if g.IsBuilding(e.Windows) || e.RequiredCopies < g.Settings.GetQuorum() {
-		return newConflict("windows %+v are being built, or %d copies are too few", e.Windows, e.RequiredCopies)
+	if g.IsBuilding(e.Windows) || len(e.Placements) == 0 {
+		return newConflict("windows %+v are being built, or the build has no slice", e.Windows)
 	}
 	if _, err := g.GetBuildInput(e.Windows, e.Inputs); err != nil {
 		return err
 	}
-	nodes := slices.Sorted(slices.Values(e.Nodes))
-	copyset := slices.IndexFunc(g.Copysets, func(copyset *Copyset) bool {
-		return slices.Equal(slices.Sorted(slices.Values(copyset.Nodes)), nodes)
-	})
-	if copyset < 0 {
-		copyset = len(g.Copysets)
-		g.Copysets = appendCopy(g.Copysets, &Copyset{Nodes: nodes, ChangedAt: g.Number})
-	}
 	g.LastBuild++
-	g.Builds = appendCopy(g.Builds, &Build{g.LastBuild, e.Windows, e.Inputs, e.Builder, CopysetID(copyset), e.RequiredCopies})
+	build := &Build{ID: g.LastBuild, Windows: e.Windows, Inputs: e.Inputs}
+	for _, placement := range e.Placements {
+		if err := g.checkPlacement(placement.Nodes); err != nil {
+			return err
+		}
+		if placement.RequiredCopies < g.Settings.GetQuorum() {
+			return newConflict("%d required copies are fewer than a quorum", placement.RequiredCopies)
+		}
+		build.Slices = append(build.Slices, &BuildSlice{
+			Builder: placement.Builder, Copyset: g.allocateCopyset(placement.Nodes), RequiredCopies: placement.RequiredCopies,
+		})
+	}
+	g.Builds = appendCopy(g.Builds, build)
 	return nil
+}
+
+// allocateCopyset returns the copyset with these nodes, and adds it if there is none.
+func (g *Generation) allocateCopyset(nodes []row.NodeID) CopysetID {
+	index := slices.IndexFunc(g.Copysets, func(copyset *Copyset) bool {
+		return len(copyset.Nodes) == len(nodes) && !slices.ContainsFunc(nodes, func(node row.NodeID) bool { return !slices.Contains(copyset.Nodes, node) })
+	})
+	if index < 0 {
+		index = len(g.Copysets)
+		g.Copysets = appendCopy(g.Copysets, &Copyset{Nodes: slices.Sorted(slices.Values(nodes)), ChangedAt: g.Number})
+	}
+	return CopysetID(index)
 }
 
 // AbortBuild ends a build without a result. Every file that it wrote, or still writes, is dead.
@@ -46,21 +64,34 @@ func (e *AbortBuild) applyTo(g *Generation) error {
 	return err
 }
 
-// FinishBuild makes a build's verified parts serve its windows and retires its input, in one step.
+// FinishBuild records the verified parts of one slice. With the last slice, the parts of all slices start to serve
+// the build's windows and its input is retired, in one step.
 type FinishBuild struct {
-	ID BuildID
-	// Parts is indexed by PartID.Index.
+	ID    BuildID
+	Slice int
 	Parts []PartInfo
 }
 
 func (e *FinishBuild) applyTo(g *Generation) error {
-	build, err := g.removeBuild(e.ID)
-	if err != nil {
-		return err
+	build := g.GetBuild(e.ID)
+	if build == nil || e.Slice < 0 || e.Slice >= len(build.Slices) || build.Slices[e.Slice].IsFinished {
+		return newConflict("slice %d of build %d is not running", e.Slice, e.ID)
 	}
-	parts := make([]*Part, len(e.Parts))
+	build = copyItem(&g.Builds, slices.Index(g.Builds, build))
+	finished := copyItem(&build.Slices, e.Slice)
+	finished.IsFinished = true
 	for index, info := range e.Parts {
-		parts[index] = &Part{PartID{build.ID, uint32(index)}, build.Copyset, info}
+		finished.Parts = append(finished.Parts, &Part{build.GetPartID(e.Slice, index), finished.Copyset, info})
+	}
+	var parts []*Part
+	for _, slice := range build.Slices {
+		if !slice.IsFinished {
+			return nil
+		}
+		parts = append(parts, slice.Parts...)
+	}
+	if _, err := g.removeBuild(e.ID); err != nil {
+		return err
 	}
 	return g.replaceSources(build.Windows, build.Inputs, parts)
 }

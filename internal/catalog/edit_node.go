@@ -88,7 +88,9 @@ func (e *ChangeCopyset) applyTo(g *Generation) error {
 	copyset := copyItem(&g.Copysets, int(e.ID))
 	copyset.Leaving = deleteCopy(copyset.GetHolders(), func(id row.NodeID) bool { return slices.Contains(e.Nodes, id) })
 	copyset.Nodes, copyset.ChangedAt = e.Nodes, g.Number
-	g.Builds = deleteCopy(g.Builds, func(build *Build) bool { return build.Copyset == e.ID })
+	g.Builds = deleteCopy(g.Builds, func(build *Build) bool {
+		return slices.ContainsFunc(build.Slices, func(slice *BuildSlice) bool { return slice.Copyset == e.ID })
+	})
 	return g.checkPlacement(e.Nodes)
 }
 

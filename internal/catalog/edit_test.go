@@ -42,7 +42,7 @@ func newOpenWindow(window WindowNumber) Edit {
 }
 
 func newStartBuild(first, last WindowNumber, inputs ...PartID) Edit {
-	return Edit{StartBuild: &StartBuild{Windows: Windows{0, first, last}, Inputs: inputs, Nodes: allNodes, RequiredCopies: 3}}
+	return Edit{StartBuild: &StartBuild{Windows: Windows{0, first, last}, Inputs: inputs, Placements: []SlicePlacement{{Nodes: allNodes, RequiredCopies: 3}}}}
 }
 
 var sealedRows = row.Summary{RowCount: 10, Digest: 77, MinTime: 100, MaxTime: 200}
@@ -203,5 +203,29 @@ func TestDeclareLostRecordsTheBoundsAsAGap(t *testing.T) {
 		if actual, expected := generation.Groups[0].Gaps, []Gap{{100, 200, source, "test"}}; !slices.Equal(actual, expected) || len(generation.Builds) > 0 {
 			t.Errorf("gaps are %v with %d builds, expected %v with none", actual, len(generation.Builds), expected)
 		}
+	}
+}
+
+func TestBuildServesNothingUntilItsLastSlice(t *testing.T) {
+	start := newStartBuild(0, 0)
+	start.StartBuild.Placements = slices.Repeat(start.StartBuild.Placements, 2)
+	building := mustApply(t, newBuildingGeneration(t), Edit{AbortBuild: &AbortBuild{ID: 1}}, start)
+	second := Edit{FinishBuild: &FinishBuild{ID: 2, Slice: 1, Parts: []PartInfo{{Summary: sealedRows}}}}
+	partial := mustApply(t, building, second)
+	if len(partial.Groups[0].Segments) != 0 || building.Builds[0].Slices[1].IsFinished {
+		t.Fatal("one of two slices published a Segment, or changed the previous generation")
+	}
+	for name, edit := range map[string]Edit{
+		"repeated slice": second,
+		"repeated rows":  {FinishBuild: &FinishBuild{ID: 2, Parts: []PartInfo{{Summary: sealedRows}}}},
+		"unknown slice":  {FinishBuild: &FinishBuild{ID: 2, Slice: 2}},
+	} {
+		if _, err := Apply(partial, edit); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	published := mustApply(t, partial, Edit{FinishBuild: &FinishBuild{ID: 2}})
+	if part, _ := published.Groups[0].FindPart(PartID{2, 1}); part == nil || len(published.Builds) != 0 {
+		t.Errorf("part 2-1 is %v with %d builds, expected a part and no build", part, len(published.Builds))
 	}
 }

@@ -186,16 +186,29 @@ type Copyset struct {
 	ChangedAt uint64
 }
 
-// Build assigns to one node the publication of a sealed journal, or the compaction of adjacent Segments.
+// Build is the publication of a sealed journal, or the compaction of adjacent Segments.
 type Build struct {
 	ID BuildID
 	Windows
 	// Inputs lists the parts that a compaction rewrites. It is empty for a publication.
-	Inputs  []PartID
+	Inputs []PartID
+	Slices []*BuildSlice
+}
+
+// BuildSlice assigns one of a build's equal shares of its input to a node.
+type BuildSlice struct {
 	Builder Replica
 	Copyset CopysetID
 	// RequiredCopies is the number of copyset members that must store each part before it is published.
 	RequiredCopies int
+	// Parts is the slice's output once IsFinished is set. It serves nothing until every slice is finished.
+	Parts      []*Part
+	IsFinished bool
+}
+
+// GetPartID returns the ID of the part with that index among the outputs of a slice.
+func (b *Build) GetPartID(sliceIndex, index int) PartID {
+	return PartID{b.ID, uint32(index*len(b.Slices) + sliceIndex)}
 }
 
 // Retirement holds the files that one edit took out of service.

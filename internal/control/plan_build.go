@@ -14,94 +14,78 @@ const (
 	buildTimeout = 10 * time.Minute
 	// copysetsPerNode bounds the copysets that builds create for one node, and so the size of the copyset table.
 	copysetsPerNode = 6
-	// compactionFanIn Segments of one level merge into one of the next, so a row is rewritten at most maxLevel times.
-	compactionFanIn = 8
-	maxLevel        = 3
-	// smallPartSize is the decoded size below which compaction rewrites a part. Larger parts are carried over.
-	smallPartSize = 8 << 20
+	// sliceSize is the decoded size of the share of a journal that one node builds, unless the seal interval is so
+	// short that a build would not keep up: sliceBytesPerSecond bounds it too.
+	sliceSize           = 256 << 20
+	sliceBytesPerSecond = 16 << 20
 )
 
 type buildRunning catalog.BuildID
 
+// buildPlanner collects one round's edits of builds.
+type buildPlanner struct {
+	*scheduler
+	edits []catalog.Edit
+	// sliceCounts holds the number of unfinished slices of each node.
+	sliceCounts map[row.NodeID]int
+}
+
 // planBuilds aborts builds whose node is gone, and starts the publications and compactions that are due.
-func (s *scheduler) planBuilds() (edits []catalog.Edit) {
-	generation := s.generation
-	buildCounts := map[row.NodeID]int{}
-	for _, build := range generation.Builds {
-		buildCounts[build.Builder.Node]++
-		node := generation.GetNode(build.Builder.Node)
-		if node.State != catalog.NodeUp || node.Incarnation != build.Builder.Incarnation || s.getAge(buildRunning(build.ID)) > buildTimeout {
-			edits = append(edits, catalog.Edit{AbortBuild: &catalog.AbortBuild{ID: build.ID}})
+func (s *scheduler) planBuilds() []catalog.Edit {
+	p := &buildPlanner{scheduler: s, sliceCounts: map[row.NodeID]int{}}
+	for _, build := range s.generation.Builds {
+		isStalled := s.getAge(buildRunning(build.ID)) > buildTimeout
+		for _, slice := range build.Slices {
+			if node := s.generation.GetNode(slice.Builder.Node); !slice.IsFinished {
+				p.sliceCounts[node.ID]++
+				isStalled = isStalled || node.State != catalog.NodeUp || node.Incarnation != slice.Builder.Incarnation
+			}
+		}
+		if isStalled {
+			p.edits = append(p.edits, catalog.Edit{AbortBuild: &catalog.AbortBuild{ID: build.ID}})
 		}
 	}
-	planBuild := func(windows catalog.Windows, inputs []catalog.PartID, isEmpty bool) {
-		if generation.IsBuilding(windows) {
-			return
-		}
-		if isEmpty {
-			edits = append(edits, catalog.Edit{MergeWindows: &catalog.MergeWindows{Windows: windows}})
-		} else if start := s.placeBuild(buildCounts); start != nil {
-			start.Windows, start.Inputs = windows, inputs
-			edits = append(edits, catalog.Edit{StartBuild: start})
-		}
-	}
-	for index, group := range generation.Groups {
+	bytesPerSlice := uint64(min(sliceSize, sliceBytesPerSecond*s.generation.Settings.SealInterval.Seconds()))
+	for index, group := range s.generation.Groups {
 		id := row.GroupID(index)
 		for _, journal := range group.Journals {
 			if journal.IsSealed() {
-				planBuild(catalog.Windows{Group: id, FirstWindow: journal.Window, LastWindow: journal.Window}, nil, journal.SumSeals().Length == 0)
+				sliceCount := int((journal.SumSeals().DecodedSize + bytesPerSlice - 1) / bytesPerSlice)
+				p.planBuild(catalog.Windows{Group: id, FirstWindow: journal.Window, LastWindow: journal.Window}, nil, sliceCount)
 			}
 		}
-		for _, run := range findCompactionRuns(group.Segments) {
-			inputs := listSmallParts(run)
-			planBuild(catalog.Windows{Group: id, FirstWindow: run[0].FirstWindow, LastWindow: run[len(run)-1].LastWindow}, inputs, len(inputs) < 2)
-		}
+		p.planCompactions(id, group)
 	}
-	return edits
+	return p.edits
 }
 
-// findCompactionRuns returns the complete runs of Segments of one level. Runs are aligned to multiples of their
-// length in windows, so that a late publication never leaves a Segment that fits no run.
-func findCompactionRuns(segments []*catalog.Segment) (runs [][]*catalog.Segment) {
-	for start := 0; start < len(segments); start++ {
-		first := segments[start]
-		if first.Level >= maxLevel {
-			continue
-		}
-		runLength := catalog.WindowNumber(compactionFanIn)
-		for range first.Level {
-			runLength *= compactionFanIn
-		}
-		end := start + 1
-		for end < len(segments) && segments[end].FirstWindow%runLength != 0 &&
-			segments[end].Level == first.Level && segments[end].FirstWindow == segments[end-1].LastWindow+1 {
-			end++
-		}
-		if end-start == compactionFanIn {
-			runs = append(runs, segments[start:end])
-		}
-		start = end - 1
+// planBuild starts a build of the windows, or merges them if sliceCount is 0, unless a build is running.
+func (p *buildPlanner) planBuild(windows catalog.Windows, inputs []catalog.PartID, sliceCount int) {
+	if p.generation.IsBuilding(windows) {
+		return
 	}
-	return runs
+	if sliceCount == 0 {
+		p.edits = append(p.edits, catalog.Edit{MergeWindows: &catalog.MergeWindows{Windows: windows}})
+		return
+	}
+	start := &catalog.StartBuild{Windows: windows, Inputs: inputs}
+	for range min(sliceCount, len(p.generation.Nodes)) {
+		placement := p.placeSlice()
+		if placement.RequiredCopies < p.generation.Settings.GetQuorum() {
+			return
+		}
+		p.sliceCounts[placement.Builder.Node]++
+		start.Placements = append(start.Placements, placement)
+	}
+	p.edits = append(p.edits, catalog.Edit{StartBuild: start})
 }
 
-func listSmallParts(segments []*catalog.Segment) (parts []catalog.PartID) {
-	for _, segment := range segments {
-		for _, part := range segment.Parts {
-			if part.Info.DecodedSize < smallPartSize {
-				parts = append(parts, part.ID)
-			}
-		}
-	}
-	return parts
-}
-
-// placeBuild chooses the least busy node and a copyset that contains it. It returns nil if too few nodes work.
-func (s *scheduler) placeBuild(buildCounts map[row.NodeID]int) *catalog.StartBuild {
-	builder := s.chooseNode(nil, func(id row.NodeID) float64 { return float64(buildCounts[id]) + rand.Float64() })
+// placeSlice chooses the least busy node and a copyset that contains it.
+func (p *buildPlanner) placeSlice() catalog.SlicePlacement {
+	builder := p.chooseNode(nil, func(id row.NodeID) float64 { return float64(p.sliceCounts[id]) + rand.Float64() })
 	var existing [][]row.NodeID
-	for _, copyset := range s.generation.Copysets {
-		if slices.Contains(copyset.Nodes, builder) && s.areHealthy(copyset.Nodes) {
+	for _, copyset := range p.generation.Copysets {
+		if slices.Contains(copyset.Nodes, builder) && p.areHealthy(copyset.Nodes) {
 			existing = append(existing, copyset.Nodes)
 		}
 	}
@@ -109,15 +93,10 @@ func (s *scheduler) placeBuild(buildCounts map[row.NodeID]int) *catalog.StartBui
 	if len(existing) >= copysetsPerNode {
 		nodes = existing[rand.IntN(len(existing))]
 	} else {
-		nodes = s.completePlacement([]row.NodeID{builder}, getRandomCost)
+		nodes = p.completePlacement([]row.NodeID{builder}, getRandomCost)
 	}
-	usableCount := s.countUsable(nodes)
-	if usableCount < s.generation.Settings.GetQuorum() {
-		return nil
-	}
-	buildCounts[builder]++
-	return &catalog.StartBuild{
-		Builder: catalog.Replica{Node: builder, Incarnation: s.generation.GetNode(builder).Incarnation},
-		Nodes:   nodes, RequiredCopies: usableCount,
+	return catalog.SlicePlacement{
+		Builder: catalog.Replica{Node: builder, Incarnation: p.generation.GetNode(builder).Incarnation},
+		Nodes:   nodes, RequiredCopies: p.countUsable(nodes),
 	}
 }

@@ -14,7 +14,7 @@ func TestIndexPageAndUnknownRoutes(t *testing.T) {
 			status         int
 			content, allow string
 		}{
-			{http.MethodGet, "/", http.StatusOK, "POST /api/v1/query", ""},
+			{http.MethodGet, "/", http.StatusOK, "Tollway", ""},
 			{http.MethodGet, "/api/v2/query", http.StatusNotFound, `{"error":{"code":"not_found"`, ""},
 			{http.MethodGet, "/api/v1/query", http.StatusMethodNotAllowed, `{"error":{"code":"method_not_allowed"`, "POST"},
 			{http.MethodPost, "/readyz", http.StatusMethodNotAllowed, `{"error":{"code":"method_not_allowed"`, "GET, HEAD"},
