@@ -7,6 +7,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +25,7 @@ import (
 const (
 	defaultMaxAttempts    = 10
 	defaultAttemptTimeout = 30 * time.Second
+	idleTimeout           = 90 * time.Second
 	initialBackoff        = 50 * time.Millisecond
 	maxBackoff            = 2 * time.Second
 	maxRetryAfter         = 30 * time.Second
@@ -69,6 +72,8 @@ func (e *Error) isRetryable() bool {
 type Client struct {
 	addresses      []string
 	httpClient     *http.Client
+	token          string
+	defaultScheme  string
 	maxAttempts    int
 	attemptTimeout time.Duration
 	addressIndex   atomic.Int64
@@ -80,6 +85,26 @@ type Option func(*Client)
 // WithHTTPClient replaces http.DefaultClient.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return func(c *Client) { c.httpClient = httpClient }
+}
+
+// WithToken sends token, unless it is empty, with every request. An address without a scheme then means HTTPS.
+func WithToken(token string) Option {
+	return func(c *Client) {
+		if token != "" {
+			c.token, c.defaultScheme = token, "https"
+		}
+	}
+}
+
+// WithRootCAs trusts pool, unless it is nil, instead of the system's CAs. An address without a scheme then means HTTPS.
+// It is an alternative to WithHTTPClient.
+func WithRootCAs(pool *x509.CertPool) Option {
+	return func(c *Client) {
+		if pool != nil {
+			transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: pool}, IdleConnTimeout: idleTimeout}
+			c.httpClient, c.defaultScheme = &http.Client{Transport: transport}, "https"
+		}
+	}
 }
 
 // WithMaxAttempts sets how often one request is sent at most. The default is 10; 1 disables retries.
@@ -94,7 +119,7 @@ func WithAttemptTimeout(timeout time.Duration) Option {
 
 // New returns a client for the nodes at addresses, each a base URL or HOST:PORT. It opens no connection.
 func New(addresses []string, options ...Option) (*Client, error) {
-	c := &Client{httpClient: http.DefaultClient, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
+	c := &Client{httpClient: http.DefaultClient, defaultScheme: "http", maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
 	for _, option := range options {
 		option(c)
 	}
@@ -107,7 +132,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 		return nil, fmt.Errorf("attempt timeout is %s; expected a positive duration", c.attemptTimeout)
 	}
 	for _, address := range addresses {
-		baseURL, err := parseAddress(address)
+		baseURL, err := c.parseAddress(address)
 		if err != nil {
 			return nil, err
 		}
@@ -116,10 +141,10 @@ func New(addresses []string, options ...Option) (*Client, error) {
 	return c, nil
 }
 
-func parseAddress(address string) (baseURL string, err error) {
+func (c *Client) parseAddress(address string) (baseURL string, err error) {
 	text := strings.TrimSpace(address)
 	if !strings.Contains(text, "://") {
-		text = "http://" + text
+		text = c.defaultScheme + "://" + text
 	}
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Hostname() == "" || parsed.RawQuery != "" || parsed.Fragment != "" ||
@@ -161,7 +186,8 @@ func (c *Client) send(ctx context.Context, r request) ([]byte, error) {
 		}
 		index = (index + 1) % len(c.addresses)
 		c.addressIndex.Store(int64(index))
-		if attempt == c.maxAttempts || ctx.Err() != nil {
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if attempt == c.maxAttempts || ctx.Err() != nil || isUntrusted && attempt >= len(c.addresses) {
 			return nil, err
 		}
 		if attempt%len(c.addresses) == 0 { // Every address has failed once more.
@@ -185,6 +211,9 @@ func (c *Client) sendOnce(ctx context.Context, address string, r request) ([]byt
 	}
 	if r.header != nil {
 		httpRequest.Header = r.header.Clone()
+	}
+	if c.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {

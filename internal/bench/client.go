@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -62,12 +63,17 @@ func (c *client) newEndpoints(targets []string, maxInFlightCount int, ownTranspo
 	transport := c.options.Transport
 	if transport == nil {
 		ownTransport.MaxIdleConnsPerHost, ownTransport.IdleConnTimeout, ownTransport.DisableCompression = maxInFlightCount, 30*time.Second, true
+		ownTransport.TLSClientConfig = &tls.Config{RootCAs: c.options.Credentials.CA.Pool}
 		c.ownTransports, transport = append(c.ownTransports, ownTransport), ownTransport
+	}
+	defaultScheme := "http://"
+	if credentials := c.options.Credentials; credentials.CA.Pool != nil || credentials.GetToken() != "" {
+		defaultScheme = "https://"
 	}
 	endpoints := make([]endpoint, len(targets))
 	for index, target := range targets {
 		if !strings.Contains(target, "://") {
-			target = "http://" + target
+			target = defaultScheme + target
 		}
 		endpoints[index] = endpoint{address: c.options.Addresses[index], baseURL: strings.TrimSuffix(target, "/"), transport: transport, maxInFlightCount: maxInFlightCount}
 	}
@@ -173,8 +179,8 @@ func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *
 	if call.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", call.idempotencyKey)
 	}
-	if c.options.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	if token := c.options.Credentials.GetToken(); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	isGRPC := call.contentType == workload.EncodingGRPC.GetContentType()
 	if isGRPC {
@@ -213,6 +219,10 @@ func translateGRPCResponse(response *http.Response, body *bytes.Buffer) int {
 	switch code {
 	case "3": // INVALID_ARGUMENT
 		return http.StatusBadRequest
+	case "7": // PERMISSION_DENIED
+		return http.StatusForbidden
+	case "16": // UNAUTHENTICATED
+		return http.StatusUnauthorized
 	case "8": // RESOURCE_EXHAUSTED
 		return http.StatusTooManyRequests
 	default:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tovana/tollway/internal/security"
 	"github.com/tovana/tollway/internal/workload"
 )
 
@@ -30,12 +31,12 @@ const (
 
 // Options configures a run. Programs start from NewOptions, which sets the defaults of the tags.
 type Options struct {
-	Addresses     []string      `name:"address" aliases:"addresses" short:"a" env:"TOLLWAY_ADDRESS" default:"http://127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it, or separate addresses by commas. Default: ${default}."`
-	GRPCAddresses []string      `name:"grpc-addresses" help:"gRPC addresses of the same nodes, for --encoding=grpc."`
-	Token         string        `env:"TOLLWAY_TOKEN" help:"Bearer token."`
-	GroupCount    int           `name:"groups" default:"24" help:"Number of groups of the cluster."`
-	Retention     time.Duration `default:"336h" help:"Retention of the cluster."`
-	ClockSkew     time.Duration `default:"2s" help:"How far the cluster's clocks may be ahead of this machine's."`
+	Addresses     []string             `name:"address" aliases:"addresses" short:"a" env:"TOLLWAY_ADDRESS" default:"127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it, or separate addresses by commas. Default: ${default}."`
+	GRPCAddresses []string             `name:"grpc-addresses" help:"gRPC addresses of the same nodes, for --encoding=grpc."`
+	Credentials   security.Credentials `embed:""`
+	GroupCount    int                  `name:"groups" default:"24" help:"Number of groups of the cluster."`
+	Retention     time.Duration        `default:"336h" help:"Retention of the cluster."`
+	ClockSkew     time.Duration        `default:"2s" help:"How far the cluster's clocks may be ahead of this machine's."`
 
 	Duration         time.Duration `default:"30s" help:"Duration of the load."`
 	Scale            float64       `help:"Share of the full load of 3M rows/s and 40,000 queries/min (default: 1/900 per address)."`

@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/security"
 )
 
 // Exit codes.
@@ -36,8 +37,9 @@ type Streams struct {
 
 type commands struct {
 	Demo    demoCommand    `cmd:"" help:"Start a temporary cluster and page through live data while it is sealed and published."`
-	Up      upCommand      `cmd:"" help:"Run a local cluster in the foreground."`
+	Up      upCommand      `cmd:"" help:"Run a local cluster, or this machine's nodes of a fleet, in the foreground."`
 	Serve   serveCommand   `cmd:"" help:"Run one node."`
+	Secrets secretsCommand `cmd:"" help:"Create or renew the CA, certificates and tokens of a cluster."`
 	Append  appendCommand  `cmd:"" help:"Append rows from JSON Lines files or standard input."`
 	Query   queryCommand   `cmd:"" help:"Print every row that matches a query, from one snapshot."`
 	Export  exportCommand  `cmd:"" help:"Write every row that matches a query to a JSON Lines, CSV or Parquet file."`
@@ -116,10 +118,12 @@ func cancelOnSignal(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // clientFlags are the flags of every command that calls a running cluster.
 type clientFlags struct {
-	Address     []string `short:"a" env:"TOLLWAY_ADDRESS" default:"http://127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it for failover. Default: ${default}."`
-	MaxAttempts int      `default:"10" help:"Attempts per request."`
+	Address     []string             `short:"a" env:"TOLLWAY_ADDRESS" default:"127.0.0.1:7400" placeholder:"URL" help:"HTTP address of a node; repeat it for failover. With a CA or a token, HOST:PORT means HTTPS. Default: ${default}."`
+	Credentials security.Credentials `embed:""`
+	MaxAttempts int                  `default:"10" help:"Attempts per request."`
 }
 
 func (f clientFlags) newClient(options ...client.Option) (*client.Client, error) {
-	return client.New(f.Address, append(options, client.WithMaxAttempts(f.MaxAttempts))...)
+	return client.New(f.Address, append(options,
+		client.WithMaxAttempts(f.MaxAttempts), client.WithRootCAs(f.Credentials.CA.Pool), client.WithToken(f.Credentials.GetToken()))...)
 }

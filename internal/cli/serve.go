@@ -12,11 +12,15 @@ import (
 )
 
 type serveCommand struct {
+	Config           configFile    `placeholder:"FILE" help:"YAML file whose keys are the names of these flags. Flags override it."`
 	NodeID           row.NodeID    `name:"node-id" placeholder:"ID" help:"ID of this node, unique in the cluster. Default: assigned by the catalog."`
 	DataDirectory    string        `name:"data-dir" required:"" type:"path" placeholder:"DIR" help:"Directory of this node's files."`
 	HTTPAddress      string        `name:"http" default:"127.0.0.1:7400" help:"Address of the HTTP API and OTLP/HTTP."`
 	GRPCAddress      string        `name:"grpc" default:"127.0.0.1:7401" help:"Address of OTLP/gRPC."`
 	PeerAddress      string        `name:"peer" default:"127.0.0.1:7402" help:"Address at which the other nodes reach this one."`
+	BindHost         string        `name:"bind" placeholder:"HOST" help:"Host on which all three ports listen, such as 0.0.0.0. Default: the host of each address."`
+	SecretsDirectory string        `name:"secrets-dir" type:"path" placeholder:"DIR" help:"Directory of certificates and tokens, from the secrets command. It turns on TLS and authentication."`
+	IsInsecure       bool          `name:"insecure" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
 	Seeds            []string      `placeholder:"ADDRESS" help:"Peer addresses of the initial catalog voters, the same on every node. Default: this node alone."`
 	FailureDomain    string        `placeholder:"NAME" help:"Name shared by nodes that fail together. Default: the host name."`
 	GroupCount       int           `name:"groups" default:"24" help:"Number of groups; fixed when the cluster is created."`
@@ -25,6 +29,7 @@ type serveCommand struct {
 	JournalRetention time.Duration `default:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       time.Duration `default:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        uint32        `name:"memory-mib" default:"2048" help:"Memory limit of the process, in MiB. Caches and builds get fixed shares of it."`
+	CoreCount        uint16        `name:"cores" placeholder:"COUNT" help:"Most cores that the process uses. Default: all."`
 	LogLevel         slog.Level    `default:"info" help:"Least severe level in the log: debug, info, warn or error."`
 }
 
@@ -47,6 +52,10 @@ func (c *serveCommand) runNode(ctx context.Context, streams Streams, options ...
 		HTTPAddress:      c.HTTPAddress,
 		GRPCAddress:      c.GRPCAddress,
 		PeerAddress:      c.PeerAddress,
+		BindHost:         c.BindHost,
+		SecretsDirectory: c.SecretsDirectory,
+		IsInsecure:       c.IsInsecure,
+		MaxCoreCount:     int(c.CoreCount),
 		Seeds:            c.Seeds,
 		FailureDomain:    c.FailureDomain,
 		GroupCount:       c.GroupCount,

@@ -4,25 +4,36 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"path/filepath"
 	"time"
 
 	"github.com/tovana/tollway/internal/fleet"
+	"github.com/tovana/tollway/internal/security"
 )
 
 // upCommand has no kong defaults: nil means that a resumed cluster keeps its stored value.
 type upCommand struct {
+	Config           configFile     `placeholder:"FILE" help:"YAML file whose keys are the names of these flags. Flags override it."`
 	DataDirectory    string         `name:"data-dir" required:"" type:"path" placeholder:"DIR" help:"Directory of the cluster. An existing cluster is resumed with its stored settings."`
-	NodeCount        *int           `name:"nodes" placeholder:"5" help:"Number of nodes."`
+	NodeCount        *int           `name:"nodes" placeholder:"5" help:"Number of nodes on this machine."`
 	BasePort         *int           `placeholder:"7400" help:"Node i listens on BASE+10*(i-1) for HTTP, +1 for gRPC and +2 for peers."`
+	Host             string         `placeholder:"127.0.0.1" help:"Name or IP address at which clients and other nodes reach this machine."`
+	BindHost         string         `name:"bind" placeholder:"HOST" help:"Host on which the nodes listen, such as 0.0.0.0. Default: --host."`
+	Seeds            []string       `xor:"seeds" placeholder:"ADDRESS" help:"Peer addresses of the initial voters of a fleet, the same on every machine. Default: a cluster on this machine alone."`
+	FailureDomain    string         `placeholder:"NAME" help:"Failure domain of all these nodes. Default: with --seeds the host name, else one per node."`
+	IsSecure         bool           `name:"secure" xor:"seeds,security" help:"Create or renew certificates and tokens in DIR/secrets, and use them."`
+	SecretsDirectory string         `name:"secrets-dir" xor:"security" type:"path" placeholder:"DIR" help:"Use these certificates and tokens, from the secrets command."`
+	IsInsecure       bool           `name:"insecure" xor:"security" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
 	GroupCount       *int           `name:"groups" placeholder:"24" help:"Number of groups; fixed when the cluster is created."`
 	SealInterval     *time.Duration `placeholder:"20s" help:"Time for which a journal is active."`
 	Retention        *time.Duration `placeholder:"336h" help:"Age at which rows are deleted."`
 	JournalRetention *time.Duration `placeholder:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       *time.Duration `placeholder:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        *uint32        `name:"memory-mib" placeholder:"2048" help:"Memory limit of each node, in MiB."`
+	CoreCount        *uint16        `name:"cores" placeholder:"COUNT" help:"Most cores that each node uses. Default: all."`
 	LogLevel         *string        `enum:"debug,info,warn,error" placeholder:"info" help:"Least severe level in the nodes' logs: ${enum}."`
-	ReadyTimeout     time.Duration  `default:"5m" help:"Time within which every node must be ready."`
+	ReadyTimeout     *time.Duration `placeholder:"5m" help:"Time within which every node must be ready. With --seeds the default is no limit, because other machines can start later."`
 }
 
 func (c *upCommand) Validate() error {
@@ -38,14 +49,21 @@ func (c *upCommand) Validate() error {
 func (c *upCommand) Run(ctx context.Context, streams Streams) error {
 	ctx, stop := cancelOnSignal(ctx)
 	defer stop()
-	startCtx, cancel := context.WithTimeout(ctx, c.ReadyTimeout)
+	startCtx, cancel := context.WithTimeout(ctx, c.getReadyTimeout())
 	defer cancel()
 	exits := make(chan error)
 	cluster, err := fleet.Start(startCtx, fleet.Options{
-		DataDirectory:  c.DataDirectory,
-		NodeCount:      getValueOrZero(c.NodeCount),
-		BasePort:       getValueOrZero(c.BasePort),
-		ServeArguments: c.getServeArguments(),
+		DataDirectory:    c.DataDirectory,
+		NodeCount:        getValueOrZero(c.NodeCount),
+		BasePort:         getValueOrZero(c.BasePort),
+		Host:             c.Host,
+		BindHost:         c.BindHost,
+		Seeds:            c.Seeds,
+		FailureDomain:    c.FailureDomain,
+		SecretsDirectory: c.SecretsDirectory,
+		IsInsecure:       c.IsInsecure,
+		GeneratesSecrets: c.IsSecure,
+		ServeArguments:   c.getServeArguments(),
 		OnExit: func(_ int, err error) {
 			select {
 			case exits <- err:
@@ -60,6 +78,10 @@ func (c *upCommand) Run(ctx context.Context, streams Streams) error {
 		return err
 	}
 	printNodes(streams.Stdout, cluster)
+	if directory := cluster.SecretsDirectory; directory != "" {
+		fmt.Fprintf(streams.Stdout, "Clients need the CA and a token (write.token, read.token or admin.token):\n  export TOLLWAY_CA_FILE=%q TOLLWAY_TOKEN_FILE=%q\n",
+			filepath.Join(directory, security.CAFile), security.RoleAdmin.GetTokenPath(directory))
+	}
 	fmt.Fprintf(streams.Stdout, "Ready. The nodes are listed in %s. Press Ctrl-C to stop them.\n", filepath.Join(c.DataDirectory, "cluster.json"))
 	for {
 		select {
@@ -71,6 +93,16 @@ func (c *upCommand) Run(ctx context.Context, streams Streams) error {
 	}
 }
 
+func (c *upCommand) getReadyTimeout() time.Duration {
+	switch {
+	case c.ReadyTimeout != nil:
+		return *c.ReadyTimeout
+	case len(c.Seeds) > 0:
+		return math.MaxInt64
+	}
+	return 5 * time.Minute
+}
+
 func (c *upCommand) getServeArguments() []string {
 	arguments := appendFlag(nil, "--groups", c.GroupCount)
 	arguments = appendFlag(arguments, "--seal-interval", c.SealInterval)
@@ -78,6 +110,7 @@ func (c *upCommand) getServeArguments() []string {
 	arguments = appendFlag(arguments, "--journal-retention", c.JournalRetention)
 	arguments = appendFlag(arguments, "--pin-timeout", c.PinTimeout)
 	arguments = appendFlag(arguments, "--memory-mib", c.MemoryMiB)
+	arguments = appendFlag(arguments, "--cores", c.CoreCount)
 	return appendFlag(arguments, "--log-level", c.LogLevel)
 }
 

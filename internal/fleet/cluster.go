@@ -1,9 +1,10 @@
-// Package fleet runs a cluster on one machine, with each node as its own `tollway serve` process on loopback.
+// Package fleet runs a cluster, or one machine's nodes of a larger one, with each node as its own `tollway serve` process.
 package fleet
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tovana/tollway/internal/security"
 )
 
 const (
@@ -37,6 +40,16 @@ type Options struct {
 	DataDirectory string
 	// NodeCount and BasePort are fixed when DataDirectory is first used. 0 means the stored value, else the default.
 	NodeCount, BasePort int
+	// Host is the name of this machine in the nodes' addresses, and is fixed too. The default is loopback.
+	Host string
+	// Seeds, unless empty, makes the nodes part of the cluster with these initial voters. The catalog then assigns the
+	// nodes' IDs, and an ID in this package only counts the nodes of this machine.
+	Seeds []string
+	// These are the flags of serve. Like Seeds, they are stored, and a resume keeps those that it does not set.
+	BindHost, FailureDomain, SecretsDirectory string
+	IsInsecure                                bool
+	// GeneratesSecrets creates or renews a secrets directory in DataDirectory, instead of using SecretsDirectory.
+	GeneratesSecrets bool
 	// ServeArguments are further flags of every node. They are stored, and a resume keeps those that it does not set.
 	ServeArguments []string
 	// OnExit, if not nil, is called when a node exits for any reason other than Kill, Terminate or Stop.
@@ -59,6 +72,8 @@ type NodeInfo struct {
 type Cluster struct {
 	// Nodes[i] has ID i+1. Restart writes PID; the other fields are constant.
 	Nodes []NodeInfo
+	// SecretsDirectory is empty unless the cluster is secured.
+	SecretsDirectory string
 
 	directory  string
 	lockFile   *os.File
@@ -84,12 +99,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{
-		directory:  directory,
-		lockFile:   lockFile,
-		onExit:     options.OnExit,
-		httpClient: &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{DisableKeepAlives: true}},
-	}
+	c := &Cluster{directory: directory, lockFile: lockFile, onExit: options.OnExit}
 	if err := c.startNodes(ctx, options); err != nil {
 		return nil, errors.Join(err, c.stop(syscall.SIGKILL))
 	}
@@ -104,20 +114,33 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	settings, err := loadSettings(c.directory, options.NodeCount, options.BasePort)
+	settings, err := loadSettings(c.directory, options)
 	if err != nil {
 		return err
 	}
-	if err := checkPorts(settings.BasePort, settings.NodeCount); err != nil {
+	if err := settings.checkPorts(); err != nil {
 		return err
 	}
+	if options.GeneratesSecrets {
+		settings.SecretsDirectory, settings.IsInsecure = filepath.Join(c.directory, "secrets"), false
+		if err := security.Generate(settings.SecretsDirectory, strings.Fields(settings.Host), security.DefaultValidity); err != nil {
+			return err
+		}
+	}
+	tlsConfig := new(tls.Config)
+	if c.SecretsDirectory = settings.SecretsDirectory; c.SecretsDirectory != "" {
+		if tlsConfig.RootCAs, err = security.ReadCAFile(filepath.Join(c.SecretsDirectory, security.CAFile)); err != nil {
+			return err
+		}
+	}
+	c.httpClient = &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: tlsConfig}}
 	// The layout is stored before any node can record a peer address; new flags only once the nodes have accepted them.
 	if err := writeJSONFile(c.directory, settingsFileName, settings); err != nil {
 		return err
 	}
 	settings.ServeArguments = mergeFlags(settings.ServeArguments, options.ServeArguments)
 	for id := 1; id <= settings.NodeCount; id++ {
-		node := describeNode(executable, cmp.Or(options.Subcommand, "serve"), c.directory, settings, id)
+		node := settings.describeNode(executable, cmp.Or(options.Subcommand, "serve"), c.directory, id)
 		process, err := c.startProcess(&node)
 		if err != nil {
 			return err
@@ -145,25 +168,37 @@ func findExecutable(name string) (string, error) {
 	return filepath.Abs(path)
 }
 
-func describeNode(executable, subcommand, directory string, settings settings, id int) NodeInfo {
-	name := "node-" + strconv.Itoa(id)
-	httpAddress := getAddress(settings.BasePort, id, httpPortOffset)
+func (s settings) describeNode(executable, subcommand, directory string, id int) NodeInfo {
+	name, httpAddress := "node-"+strconv.Itoa(id), s.getAddress(id, httpPortOffset)
 	node := NodeInfo{
-		ID:            id,
-		HTTP:          "http://" + httpAddress,
-		GRPC:          getAddress(settings.BasePort, id, grpcPortOffset),
-		DataDirectory: filepath.Join(directory, name),
+		ID: id, HTTP: "http://" + httpAddress, GRPC: s.getAddress(id, grpcPortOffset), DataDirectory: filepath.Join(directory, name),
+		Command: []string{executable, subcommand},
 	}
-	node.Command = append([]string{
-		executable, subcommand,
-		"--node-id", strconv.Itoa(id),
-		"--data-dir", node.DataDirectory,
-		"--http", httpAddress,
-		"--grpc", node.GRPC,
-		"--peer", getAddress(settings.BasePort, id, peerPortOffset),
-		"--seeds", strings.Join(getSeeds(settings.BasePort, settings.NodeCount), ","),
-		"--failure-domain", name,
-	}, settings.ServeArguments...)
+	addFlag := func(flag, value string) {
+		if value != "" {
+			node.Command = append(node.Command, flag, value)
+		}
+	}
+	failureDomain := s.FailureDomain
+	if len(s.Seeds) == 0 { // In a fleet, the catalog assigns IDs, and the default failure domain is the machine.
+		addFlag("--node-id", strconv.Itoa(id))
+		failureDomain = cmp.Or(failureDomain, name)
+	}
+	addFlag("--data-dir", node.DataDirectory)
+	addFlag("--http", httpAddress)
+	addFlag("--grpc", node.GRPC)
+	addFlag("--peer", s.getAddress(id, peerPortOffset))
+	addFlag("--bind", s.BindHost)
+	addFlag("--seeds", strings.Join(s.getSeeds(), ","))
+	addFlag("--failure-domain", failureDomain)
+	addFlag("--secrets-dir", s.SecretsDirectory)
+	if s.SecretsDirectory != "" {
+		node.HTTP = "https://" + httpAddress
+	}
+	if s.IsInsecure {
+		node.Command = append(node.Command, "--insecure")
+	}
+	node.Command = append(node.Command, s.ServeArguments...)
 	return node
 }
 
@@ -285,6 +320,8 @@ func (c *Cluster) pollReadiness(ctx context.Context, id int, process *process) e
 			if response.StatusCode == http.StatusOK {
 				return nil
 			}
+		} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			return fmt.Errorf("clients would refuse the certificate of node %d: %w", id, err)
 		}
 		select {
 		case <-time.After(interval):

@@ -123,16 +123,17 @@ func TestResumeReusesSettings(t *testing.T) {
 
 func TestStartFailureLeavesNoNode(t *testing.T) {
 	options := newOptions(t, 3, "--never-ready", "--failing-node", "3")
+	layout := settings{BasePort: options.BasePort, NodeCount: 3}
 	requireStartError(t.Context(), t, options, "node 3 exited (exit status 7)")
-	requireSuccess(t, checkPorts(options.BasePort, 3))
+	requireSuccess(t, layout.checkPorts())
 
 	options.ServeArguments = []string{"--never-ready"}
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
 	requireStartError(ctx, t, options, "is not ready")
-	requireSuccess(t, checkPorts(options.BasePort, 3))
+	requireSuccess(t, layout.checkPorts())
 
-	listener, err := net.Listen("tcp", getAddress(options.BasePort, 2, peerPortOffset))
+	listener, err := net.Listen("tcp", layout.getAddress(2, peerPortOffset))
 	requireSuccess(t, err)
 	defer listener.Close()
 	requireStartError(t.Context(), t, options, listener.Addr().String())
@@ -163,7 +164,7 @@ func TestExitIsReportedAndRestartUpdatesClusterFile(t *testing.T) {
 
 func TestSeedCount(t *testing.T) {
 	for nodeCount, expected := range map[int]int{1: 1, 2: 1, 3: 3, 4: 3, 5: 5, 6: 5, 900: 5} {
-		if seeds := getSeeds(DefaultBasePort, nodeCount); len(seeds) != expected {
+		if seeds := (settings{NodeCount: nodeCount}).getSeeds(); len(seeds) != expected {
 			t.Errorf("%d nodes have %d seeds; expected %d", nodeCount, len(seeds), expected)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	DefaultNodeCount = 5
 	DefaultBasePort  = 7400
+	defaultHost      = "127.0.0.1"
 )
 
 const (
@@ -31,9 +32,15 @@ type clusterFile struct {
 
 // settings is what a resume reuses.
 type settings struct {
-	NodeCount      int      `json:"nodes"`
-	BasePort       int      `json:"base_port"`
-	ServeArguments []string `json:"serve_arguments,omitempty"`
+	NodeCount        int      `json:"nodes"`
+	BasePort         int      `json:"base_port"`
+	Host             string   `json:"host,omitempty"`
+	BindHost         string   `json:"bind,omitempty"`
+	Seeds            []string `json:"seeds,omitempty"`
+	FailureDomain    string   `json:"failure_domain,omitempty"`
+	SecretsDirectory string   `json:"secrets_dir,omitempty"`
+	IsInsecure       bool     `json:"insecure,omitempty"`
+	ServeArguments   []string `json:"serve_arguments,omitempty"`
 }
 
 // ReadClusterFile returns the nodes in dataDirectory's cluster.json.
@@ -62,20 +69,38 @@ func lockDirectory(directory string) (*os.File, error) {
 	return file, nil
 }
 
-// loadSettings returns the stored settings, or those of a new cluster. A nodeCount or basePort of 0 is unspecified.
-func loadSettings(directory string, nodeCount, basePort int) (settings, error) {
-	var stored settings
-	switch err := readJSONFile(directory, settingsFileName, &stored); {
+// loadSettings returns the stored settings, or those of a new cluster, with the values that options sets, apart from
+// ServeArguments.
+func loadSettings(directory string, options Options) (settings, error) {
+	var s settings
+	switch err := readJSONFile(directory, settingsFileName, &s); {
 	case errors.Is(err, os.ErrNotExist):
-		return settings{NodeCount: cmp.Or(nodeCount, DefaultNodeCount), BasePort: cmp.Or(basePort, DefaultBasePort)}, nil
+		s.NodeCount, s.BasePort = cmp.Or(options.NodeCount, DefaultNodeCount), cmp.Or(options.BasePort, DefaultBasePort)
+		s.Host, s.Seeds = options.Host, options.Seeds
 	case err != nil:
-		return stored, err
-	case nodeCount != 0 && nodeCount != stored.NodeCount:
-		return stored, fmt.Errorf("the cluster in %s has --nodes %d and cannot resume with --nodes %d", directory, stored.NodeCount, nodeCount)
-	case basePort != 0 && basePort != stored.BasePort:
-		return stored, fmt.Errorf("the cluster in %s has --base-port %d and cannot resume with --base-port %d", directory, stored.BasePort, basePort)
+		return s, err
 	}
-	return stored, nil
+	if err := errors.Join(
+		checkUnchanged("--nodes", s.NodeCount, options.NodeCount), checkUnchanged("--base-port", s.BasePort, options.BasePort),
+		checkUnchanged("--host", cmp.Or(s.Host, defaultHost), options.Host),
+	); err != nil {
+		return s, fmt.Errorf("the cluster in %s %w", directory, err)
+	}
+	if len(options.Seeds) > 0 {
+		s.Seeds = options.Seeds
+	}
+	s.BindHost, s.FailureDomain = cmp.Or(options.BindHost, s.BindHost), cmp.Or(options.FailureDomain, s.FailureDomain)
+	if options.SecretsDirectory != "" || options.IsInsecure {
+		s.SecretsDirectory, s.IsInsecure = options.SecretsDirectory, options.IsInsecure
+	}
+	return s, nil
+}
+
+func checkUnchanged[T comparable](flag string, stored, given T) error {
+	if cmp.Or(given, stored) != stored {
+		return fmt.Errorf("has %s %v and cannot resume with %[1]s %[3]v", flag, stored, given)
+	}
+	return nil
 }
 
 // mergeFlags returns the stored flags that given does not set, followed by given. Without it, a resume that omits

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/tovana/tollway/internal/node"
+	"github.com/tovana/tollway/internal/rpc"
 )
 
 // Node i listens on basePort + portsPerNode*(i-1) + offset.
@@ -26,21 +28,25 @@ const (
 	maxSearchAttempts = 100
 )
 
-func getAddress(basePort, id, offset int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(basePort+portsPerNode*(id-1)+offset))
+func (s settings) getAddress(id, offset int) string {
+	return net.JoinHostPort(cmp.Or(s.Host, defaultHost), strconv.Itoa(s.BasePort+portsPerNode*(id-1)+offset))
 }
 
 // getSeeds returns the peer addresses of the initial voters.
-func getSeeds(basePort, nodeCount int) []string {
+func (s settings) getSeeds() []string {
+	if len(s.Seeds) > 0 {
+		return s.Seeds
+	}
 	var peers []string
-	for index := range nodeCount {
-		peers = append(peers, getAddress(basePort, index+1, peerPortOffset))
+	for index := range s.NodeCount {
+		peers = append(peers, s.getAddress(index+1, peerPortOffset))
 	}
 	return node.ChooseSeeds(peers)
 }
 
 // checkPorts returns an error unless every port of the cluster is valid and can be bound.
-func checkPorts(basePort, nodeCount int) error {
+func (s settings) checkPorts() error {
+	basePort, nodeCount := s.BasePort, s.NodeCount
 	switch {
 	case nodeCount < 1:
 		return fmt.Errorf("node count is %d; expected at least 1", nodeCount)
@@ -49,7 +55,7 @@ func checkPorts(basePort, nodeCount int) error {
 	}
 	for id := 1; id <= nodeCount; id++ {
 		for offset := range peerPortOffset + 1 {
-			listener, err := net.Listen("tcp", getAddress(basePort, id, offset))
+			listener, err := rpc.TCP{BindHost: s.BindHost}.Listen(s.getAddress(id, offset))
 			if err != nil {
 				return fmt.Errorf("a port of node %d is not available: %w", id, err)
 			}
@@ -68,7 +74,7 @@ func FindFreeBasePort(nodeCount int) (int, error) {
 	var err error
 	for range maxSearchAttempts {
 		basePort := minSearchPort + rand.IntN(maxSearchPort-minSearchPort-portsPerNode*nodeCount+1)
-		if err = checkPorts(basePort, nodeCount); err == nil {
+		if err = (settings{BasePort: basePort, NodeCount: nodeCount}).checkPorts(); err == nil {
 			return basePort, nil
 		}
 	}

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/security"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
@@ -28,6 +30,11 @@ type Config struct {
 	ID                                    row.NodeID
 	DataDirectory                         string
 	HTTPAddress, GRPCAddress, PeerAddress string
+	// BindHost, unless empty, is the host on which all three listen. The addresses are then only advertised.
+	BindHost string
+	// SecretsDirectory turns on TLS and tokens. Without it, Run listens only on loopback unless IsInsecure is set.
+	SecretsDirectory string
+	IsInsecure       bool
 	// Seeds lists the peer addresses of the initial voters. If it is empty, the node forms a cluster by itself.
 	Seeds         []string
 	FailureDomain string
@@ -37,7 +44,9 @@ type Config struct {
 
 	// MemoryBytes is the budget that the caches, builds and responses divide.
 	MemoryBytes int64
-	Logger      *slog.Logger
+	// MaxCoreCount, unless 0, limits the cores that Run uses.
+	MaxCoreCount int
+	Logger       *slog.Logger
 }
 
 // Environment is the machine under a node. Simulations and fault tests replace it.
@@ -45,6 +54,8 @@ type Environment struct {
 	FS vfs.FS
 	// PeerNetwork connects nodes. ClientNetwork has the HTTP and gRPC listeners.
 	PeerNetwork, ClientNetwork rpc.Network
+	// Secrets, unless nil, secures all three listeners.
+	Secrets *security.Secrets
 	// Interceptor, unless nil, sees each call between nodes.
 	Interceptor rpc.Interceptor
 	// Now is the wall clock.
@@ -71,6 +82,23 @@ func (c *Config) validate() error {
 	check(c.MemoryBytes >= minMemoryBytes, "memory-mib is %d, expected at least %d", c.MemoryBytes>>20, minMemoryBytes>>20)
 	check(len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) == len(c.Seeds), "seeds %v has a repeated address", c.Seeds)
 	return err
+}
+
+// checkExposure refuses addresses that would let other machines in without TLS and tokens, or that peers cannot dial.
+func (c *Config) checkExposure() error {
+	if c.SecretsDirectory != "" && c.IsInsecure {
+		return errors.New("secrets-dir and insecure are both set, expected at most one")
+	}
+	for _, address := range []string{c.HTTPAddress, c.GRPCAddress, c.PeerAddress} {
+		if address = cmp.Or(c.BindHost, address); !isLoopback(address) && c.SecretsDirectory == "" && !c.IsInsecure {
+			return fmt.Errorf("address %s is not loopback, so it needs TLS and tokens: set --secrets-dir (`tollway secrets` creates it), "+
+				"or --insecure to give everyone on the network full access", address)
+		}
+	}
+	if host, _, err := net.SplitHostPort(c.PeerAddress); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("peer is %q, expected a HOST:PORT that other nodes can dial; --bind sets the host to listen on", c.PeerAddress)
+	}
+	return nil
 }
 
 func (c *Config) getDurations() catalog.Durations {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -36,6 +38,7 @@ const (
 // answers 503.
 type frontend struct {
 	node         *node
+	access       accessControl
 	mux          *http.ServeMux
 	httpServer   *http.Server
 	grpcListener net.Listener
@@ -53,7 +56,12 @@ func (n *node) startFrontend() (*frontend, error) {
 	if err != nil {
 		return nil, errors.Join(err, httpListener.Close())
 	}
-	f := &frontend{node: n, mux: http.NewServeMux(), grpcListener: grpcListener}
+	if n.Secrets != nil {
+		// Without HTTP/2, a slow page cannot delay an append on the same connection.
+		httpListener = tls.NewListener(httpListener, n.Secrets.NewServerConfig("http/1.1"))
+	}
+	access := accessControl{secrets: n.Secrets, isLoopback: isLoopback(cmp.Or(n.BindHost, n.HTTPAddress))}
+	f := &frontend{node: n, access: access, mux: http.NewServeMux(), grpcListener: grpcListener}
 	f.mux.Handle("/", native.Handler(f.handleUnknownRoute))
 	ui.Register(f.mux)
 	f.mux.Handle("GET /readyz", native.Handler(func(w http.ResponseWriter, _ *http.Request) error {
@@ -68,7 +76,7 @@ func (n *node) startFrontend() (*frontend, error) {
 	f.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	f.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	f.httpServer = &http.Server{
-		Handler: n.instrumentHTTP(refuseOtherOrigins(n.HTTPAddress, f.mux)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		Handler: n.instrumentHTTP(access.protectHTTP(f.mux)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			limitUnsentBytes(connection)
 			return ctx
@@ -107,7 +115,7 @@ func (f *frontend) activate(api *native.Server) {
 	loki.Register(f.mux, api)
 	otlp.RegisterHTTP(f.mux, api.Writer)
 	f.isActive.Store(true)
-	f.grpcServer = otlp.NewGRPCServer(api.Writer)
+	f.grpcServer = otlp.NewGRPCServer(api.Writer, f.access.getGRPCOptions()...)
 	f.servers.Go(func() { _ = f.grpcServer.Serve(f.grpcListener) }) // It returns when the server is stopped.
 }
 

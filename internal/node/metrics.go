@@ -39,6 +39,12 @@ func (r *statusRecorder) WriteHeader(status int) {
 
 func (r *statusRecorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
+func (n *node) registerExpiryMetric() {
+	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tollway_certificate_expiry_timestamp_seconds", Help: "Earliest expiry of this node's server and peer certificates.",
+	}, func() float64 { return float64(n.Secrets.GetExpiry().Unix()) })
+}
+
 func (n *node) registerMetrics(files *store.Store) {
 	addGauge := func(name, help string, getValue func(*catalog.Generation) int64) {
 		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tollway_" + name, Help: help},

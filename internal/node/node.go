@@ -52,6 +52,13 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 		return err
 	}
 	n := &node{Config: config, Environment: environment, registry: prometheus.NewRegistry()}
+	if n.Secrets != nil {
+		n.PeerNetwork = rpc.TLS{Config: n.Secrets.NewPeerConfig(), Network: n.PeerNetwork}
+		n.registerExpiryMetric()
+		watchCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go n.Secrets.Watch(watchCtx, n.Logger)
+	}
 	frontend, err := n.startFrontend()
 	if err != nil {
 		return err

@@ -11,12 +11,16 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/security"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
 // Run serves a node on this machine's disk and network, and tunes the process for it. Each of options can replace
 // parts of the environment.
 func Run(ctx context.Context, config Config, options ...func(*Environment)) error {
+	if err := config.checkExposure(); err != nil {
+		return err
+	}
 	files, err := vfs.NewOS(config.DataDirectory)
 	if err != nil {
 		return err
@@ -28,9 +32,15 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 		return fmt.Errorf("data directory %s is in use by another process", config.DataDirectory)
 	}
 	defer lock.Close()
-	environment := Environment{
-		FS: files, PeerNetwork: rpc.TCP{}, ClientNetwork: rpc.TCP{}, Now: time.Now,
-		CoreCount: runtime.GOMAXPROCS(0),
+	network := rpc.TCP{BindHost: config.BindHost}
+	environment := Environment{FS: files, PeerNetwork: network, ClientNetwork: network, Now: time.Now, CoreCount: runtime.GOMAXPROCS(0)}
+	if config.MaxCoreCount > 0 {
+		environment.CoreCount = min(environment.CoreCount, config.MaxCoreCount)
+	}
+	if config.SecretsDirectory != "" {
+		if environment.Secrets, err = security.Load(config.SecretsDirectory); err != nil {
+			return err
+		}
 	}
 	// Scans and builds use at most CoreCount processors. The extra one keeps polling the network for appends.
 	runtime.GOMAXPROCS(environment.CoreCount + 1)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 
@@ -12,6 +13,9 @@ import (
 const maxUnsentBytes = 128 << 10
 
 func limitUnsentBytes(connection net.Conn) {
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		connection = encrypted.NetConn()
+	}
 	socket, ok := connection.(syscall.Conn)
 	if !ok {
 		return

@@ -13,10 +13,16 @@ type Network interface {
 }
 
 // TCP is the operating system's Network. Keepalive probes are off, because an Endpoint detects silent peers itself.
-type TCP struct{}
+type TCP struct {
+	// BindHost, unless empty, replaces the host of each address that is given to Listen.
+	BindHost string
+}
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) {
+func (t TCP) Listen(address string) (net.Listener, error) {
+	if _, port, err := net.SplitHostPort(address); err == nil && t.BindHost != "" {
+		address = net.JoinHostPort(t.BindHost, port)
+	}
 	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 }
 

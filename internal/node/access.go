@@ -1,0 +1,123 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/tap"
+
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/api/otlp"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/security"
+)
+
+const rolePublic security.Role = "public"
+
+// routeRoles has the role of each ServeMux pattern. Every other request needs the admin role.
+var routeRoles = map[string]security.Role{
+	"GET /{$}":     rolePublic,
+	"GET /ui/":     rolePublic,
+	"GET /healthz": rolePublic,
+	"GET /readyz":  rolePublic,
+
+	"/api/v1/append": security.RoleWrite,
+	"/v1/logs":       security.RoleWrite,
+	"/v1/metrics":    security.RoleWrite,
+	"/v1/traces":     security.RoleWrite,
+
+	"/api/v1/query":   security.RoleRead,
+	"/api/v1/count":   security.RoleRead,
+	"/api/v1/tail":    security.RoleRead,
+	"/api/v1/catalog": security.RoleRead,
+	"/api/v1/context": security.RoleRead,
+	"/api/v1/fields":  security.RoleRead,
+	"/loki/api/v1/":   security.RoleRead,
+	"/metrics":        security.RoleRead,
+}
+
+// accessControl decides which requests of clients reach a handler.
+type accessControl struct {
+	// secrets is nil if the node needs no token.
+	secrets *security.Secrets
+	// isLoopback means that the HTTP listener is reachable only from this machine.
+	isLoopback bool
+}
+
+func (a accessControl) protectHTTP(next http.Handler) http.Handler {
+	// The roles have their own mux, so that a node that has not registered a route yet answers 503 rather than 403.
+	routes := http.NewServeMux()
+	for pattern := range routeRoles {
+		routes.Handle(pattern, next)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, pattern := routes.Handler(r)
+		err := a.checkRequest(r, cmp.Or(routeRoles[pattern], security.RoleAdmin))
+		if failure.GetCode(err) == failure.Unauthenticated {
+			// A Basic challenge would make browsers store the token and add it to the requests of other pages.
+			w.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		switch {
+		case err == nil:
+			next.ServeHTTP(w, r)
+		case strings.HasPrefix(pattern, "/v1/"):
+			otlp.WriteHTTPError(w, r, err)
+		default:
+			native.WriteError(w, err)
+		}
+	})
+}
+
+func (a accessControl) checkRequest(r *http.Request, role security.Role) error {
+	// A page that rebinds its own DNS name to loopback passes the origin check. With secrets, it has no token.
+	if a.secrets == nil && a.isLoopback && !isLoopback(r.Host) {
+		return failure.Errorf(failure.Forbidden, "Host is %q, but this node listens on loopback and has no tokens", r.Host)
+	}
+	if role == rolePublic {
+		return nil
+	}
+	// Check exempts GET, but a page on another origin can read a WebSocket, and can start a profile or a scan.
+	if err := new(http.CrossOriginProtection).Check(&http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}); err != nil {
+		return failure.Errorf(failure.Forbidden, "%w", err)
+	}
+	if a.secrets == nil {
+		return nil
+	}
+	return a.secrets.Authorize(r.Header.Get("Authorization"), role)
+}
+
+// getGRPCOptions checks the token in a tap handle, which, unlike an interceptor, runs before the message is read.
+func (a accessControl) getGRPCOptions() []grpc.ServerOption {
+	if a.secrets == nil {
+		return nil
+	}
+	return []grpc.ServerOption{
+		grpc.Creds(credentials.NewTLS(a.secrets.NewServerConfig("h2"))), grpc.ConnectionTimeout(headerTimeout),
+		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			role := security.RoleAdmin
+			if strings.HasPrefix(call.FullMethodName, "/opentelemetry.proto.collector.") {
+				role = security.RoleWrite
+			}
+			if err := a.secrets.Authorize(strings.Join(call.Header.Get("authorization"), ","), role); err != nil {
+				return nil, otlp.GetStatus(err).Err()
+			}
+			return ctx, nil
+		}),
+	}
+}
+
+// isLoopback reports whether HOST or HOST:PORT names this machine without a DNS lookup.
+func isLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		host = strings.Trim(address, "[]")
+	}
+	ip, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || (err == nil && ip.IsLoopback())
+}

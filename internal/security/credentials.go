@@ -1,0 +1,43 @@
+package security
+
+import (
+	"cmp"
+	"crypto/x509"
+)
+
+// Credentials are the flags with which a command calls a secured cluster. The files are read when flags are parsed.
+type Credentials struct {
+	CA        Authorities `name:"ca-file" env:"TOLLWAY_CA_FILE" placeholder:"FILE" help:"PEM file of the CA that signs the nodes' certificates. Default: the system's CAs."`
+	TokenFile tokenFile   `env:"TOLLWAY_TOKEN_FILE" placeholder:"FILE" help:"File whose first line is the token."`
+	Token     string      `env:"TOLLWAY_TOKEN" help:"Token, unless --token-file is set. Other users of this machine can see a flag, but not the variable."`
+}
+
+// GetToken returns the token, or "" if there is none.
+func (c Credentials) GetToken() string { return cmp.Or(string(c.TokenFile), c.Token) }
+
+// Authorities is the content of a CA file. A nil Pool stands for the system's CAs.
+type Authorities struct {
+	Pool *x509.CertPool `kong:"-"`
+}
+
+// UnmarshalText reads the file at path, unless path is empty.
+func (a *Authorities) UnmarshalText(path []byte) (err error) {
+	if len(path) > 0 {
+		a.Pool, err = ReadCAFile(string(path))
+	}
+	return err
+}
+
+// tokenFile is the first token in a file.
+type tokenFile string
+
+func (t *tokenFile) UnmarshalText(path []byte) error {
+	if len(path) == 0 {
+		return nil
+	}
+	tokens, err := readTokens(string(path))
+	if err == nil {
+		*t = tokenFile(tokens[0])
+	}
+	return err
+}

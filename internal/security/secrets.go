@@ -1,0 +1,147 @@
+// Package security creates and loads a cluster's certificates and tokens, and decides what they allow.
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+// CAFile is the name, in a secrets directory, of the certificates that sign those of peers.
+const CAFile = "ca.crt"
+
+const (
+	// A key pair is the files NAME.crt and NAME.key.
+	serverKeyPair = "server"
+	peerKeyPair   = "peer"
+	// peerName is the DNS name in every peer certificate. Nodes trust each other equally, so it names the role.
+	peerName       = "tollway-peer"
+	reloadInterval = 5 * time.Second
+)
+
+// Secrets holds the last valid content of a secrets directory.
+type Secrets struct {
+	directory string
+	current   atomic.Pointer[content]
+}
+
+type content struct {
+	authorities  *x509.CertPool
+	server, peer tls.Certificate
+	grants       []grant
+}
+
+// Load reads a secrets directory.
+func Load(directory string) (*Secrets, error) {
+	s := &Secrets{directory: directory}
+	return s, s.Reload()
+}
+
+// Reload reads the directory again. After an error the previous content stays in use.
+func (s *Secrets) Reload() error {
+	var loaded content
+	var errs [4]error
+	loaded.authorities, errs[0] = ReadCAFile(filepath.Join(s.directory, CAFile))
+	loaded.server, errs[1] = s.readKeyPair(serverKeyPair)
+	loaded.peer, errs[2] = s.readKeyPair(peerKeyPair)
+	loaded.grants, errs[3] = readGrants(s.directory)
+	if err := errors.Join(errs[:]...); err != nil {
+		return fmt.Errorf("load secrets-dir: %w", err)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(loaded.peer.Certificate...))
+	if err == nil {
+		err = loaded.verifyPeer(chain)
+	}
+	if err != nil {
+		return fmt.Errorf("load secrets-dir: other nodes would refuse %s.crt: %w", peerKeyPair, err)
+	}
+	s.current.Store(&loaded)
+	return nil
+}
+
+// Watch reloads the directory periodically until ctx ends.
+func (s *Secrets) Watch(ctx context.Context, logger *slog.Logger) {
+	for schedule.Sleep(ctx, reloadInterval) {
+		if err := s.Reload(); err != nil {
+			logger.Error("the previous certificates and tokens stay in use", "error", err)
+		}
+	}
+}
+
+func (s *Secrets) readKeyPair(name string) (tls.Certificate, error) {
+	path := filepath.Join(s.directory, name)
+	pair, err := tls.LoadX509KeyPair(path+".crt", path+".key")
+	if err != nil {
+		return pair, fmt.Errorf("%s.crt and %[1]s.key: %w", name, err)
+	}
+	return pair, nil
+}
+
+// ReadCAFile returns the PEM certificates in a file.
+func ReadCAFile(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return pool, nil
+}
+
+// GetExpiry returns the earliest expiry of the server and peer certificates in use.
+func (s *Secrets) GetExpiry() time.Time {
+	current := s.current.Load()
+	return slices.MinFunc([]time.Time{current.server.Leaf.NotAfter, current.peer.Leaf.NotAfter}, time.Time.Compare)
+}
+
+// NewServerConfig returns the configuration of a listener for clients that speak protocol, an ALPN name.
+func (s *Secrets) NewServerConfig(protocol string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{protocol},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.current.Load().server, nil },
+	}
+}
+
+// NewPeerConfig returns the configuration of both ends of a connection between nodes.
+func (s *Secrets) NewPeerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: peerName, SessionTicketsDisabled: true,
+		// Peers read whole frames, so small first records would only cost system calls.
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.current.Load().peer, nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.current.Load().peer, nil },
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection replaces the built-in check, whose CAs cannot be reloaded.
+		VerifyConnection:            func(state tls.ConnectionState) error { return s.current.Load().verifyPeer(state.PeerCertificates) },
+	}
+}
+
+// verifyPeer requires peerName and both key usages, so that no other certificate from the same CA makes a peer.
+func (c *content) verifyPeer(chain []*x509.Certificate) error {
+	if !slices.Contains(chain[0].DNSNames, peerName) {
+		return fmt.Errorf("certificate has the DNS names %q, expected %q", chain[0].DNSNames, peerName)
+	}
+	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	for _, usage := range peerUsages {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := chain[0].Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
+}

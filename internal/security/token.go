@@ -1,0 +1,100 @@
+package security
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tovana/tollway/internal/failure"
+)
+
+// Role is what a request needs. Its tokens are in the file ROLE.token.
+type Role string
+
+// The roles. An admin token also has the other two.
+const (
+	RoleWrite Role = "write"
+	RoleRead  Role = "read"
+	RoleAdmin Role = "admin"
+)
+
+const (
+	minTokenLength = 16
+	byteOrderMark  = "\ufeff"
+)
+
+var roles = []Role{RoleWrite, RoleRead, RoleAdmin}
+
+// grant is one token. Digests have one length, so the time of a comparison does not reveal the token's.
+type grant struct {
+	digest [sha256.Size]byte
+	role   Role
+}
+
+// GetTokenPath returns the path of the role's tokens in a secrets directory.
+func (r Role) GetTokenPath(directory string) string {
+	return filepath.Join(directory, string(r)+".token")
+}
+
+// readTokens returns the tokens in a file, at least one.
+func readTokens(path string) ([]string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	tokens := strings.Fields(strings.TrimPrefix(string(data), byteOrderMark))
+	if len(tokens) == 0 {
+		return nil, fmt.Errorf("%s has no token", path)
+	}
+	for index, token := range tokens {
+		if len(token) < minTokenLength || strings.ContainsFunc(token, func(r rune) bool { return r < '!' || r > '~' }) {
+			return nil, fmt.Errorf("token %d in %s is invalid, expected at least %d printable ASCII characters", index+1, path, minTokenLength)
+		}
+	}
+	return tokens, nil
+}
+
+func readGrants(directory string) (grants []grant, err error) {
+	for _, role := range roles {
+		tokens, err := readTokens(role.GetTokenPath(directory))
+		if err != nil {
+			return nil, err
+		}
+		for _, token := range tokens {
+			grants = append(grants, grant{sha256.Sum256([]byte(token)), role})
+		}
+	}
+	return grants, nil
+}
+
+// Authorize returns an error unless authorization, the value of that header, carries a token with the required role.
+func (s *Secrets) Authorize(authorization string, required Role) error {
+	token := parseAuthorization(authorization)
+	if token == "" {
+		return failure.Errorf(failure.Unauthenticated, "request has no token, expected the %s token as a Bearer token or Basic password", required)
+	}
+	digest := sha256.Sum256([]byte(token))
+	err := failure.Errorf(failure.Unauthenticated, "token is unknown, expected the %s token", required)
+	for _, granted := range s.current.Load().grants {
+		if subtle.ConstantTimeCompare(digest[:], granted.digest[:]) == 0 {
+			continue
+		}
+		if granted.role == required || granted.role == RoleAdmin {
+			return nil
+		}
+		err = failure.Errorf(failure.Forbidden, "token has the %s role, expected the %s token", granted.role, required)
+	}
+	return err
+}
+
+func parseAuthorization(authorization string) (token string) {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	_, token, _ = (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth()
+	return token
+}
