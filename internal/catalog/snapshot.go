@@ -13,6 +13,13 @@ type Snapshot struct {
 	LastShard row.ShardID
 	// Frontiers holds, sorted by shard, the first invisible position of each shard that was not yet sealed.
 	Frontiers []row.Position
+	// Base, if set, is an older snapshot whose batches are invisible. A tail reads such differences.
+	Base *Snapshot `cbor:",omitempty"`
+}
+
+// IsInBase reports whether the batch at position, and so each earlier one of its shard, is in Base.
+func (s *Snapshot) IsInBase(position row.Position) bool {
+	return s.Base != nil && s.Base.Contains(position)
 }
 
 // GetFrontier returns the shard's frontier, if it has one.
@@ -29,12 +36,12 @@ func (s *Snapshot) GetFrontier(shard row.ShardID) (offset uint32, ok bool) {
 // Contains reports whether the batch at position, which must be inside its shard's seal or frontier, is visible.
 func (s *Snapshot) Contains(position row.Position) bool {
 	frontier, ok := s.GetFrontier(position.Shard)
-	return position.Shard <= s.LastShard && (!ok || position.Offset < frontier)
+	return position.Shard <= s.LastShard && (!ok || position.Offset < frontier) && !s.IsInBase(position)
 }
 
 // ContainsShards reports whether every sealed batch of the shards minShard to maxShard, inclusive, is visible.
 func (s *Snapshot) ContainsShards(minShard, maxShard row.ShardID) bool {
-	return maxShard <= s.LastShard && !slices.ContainsFunc(s.Frontiers, func(frontier row.Position) bool {
+	return s.Base == nil && maxShard <= s.LastShard && !slices.ContainsFunc(s.Frontiers, func(frontier row.Position) bool {
 		return minShard <= frontier.Shard && frontier.Shard <= maxShard
 	})
 }

@@ -65,8 +65,7 @@ type parser struct {
 }
 
 func (p *parser) newError(offset int, format string, args ...any) error {
-	column := utf8.RuneCountInString(p.query[:offset]) + 1
-	return failure.Errorf(failure.InvalidRequest, "query: column %d: %s", column, fmt.Sprintf(format, args...))
+	return failure.Errorf(failure.InvalidRequest, "query: %w", newSyntaxError(p.query[:offset], fmt.Sprintf(format, args...)))
 }
 
 func (p *parser) newExpectationError(expected string) error {

@@ -45,7 +45,9 @@ type Count struct {
 	// Buckets is sorted by time, then by descending count. It has no empty bucket, and is empty without a breakdown.
 	Buckets    []BucketCount
 	Generation uint64
-	Gaps       []Gap
+	// Snapshot is the token for Query.Snapshot.
+	Snapshot string
+	Gaps     []Gap
 }
 
 // CountQuery counts the rows of a new snapshot.
@@ -103,7 +105,7 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 		}
 		remaining = skipRange(remaining, planned.keys, false)
 	}
-	result := &Count{Generation: x.cursor.FirstGeneration, Gaps: x.cursor.Gaps}
+	result := &Count{Generation: x.cursor.FirstGeneration, Snapshot: x.encodeSnapshot(), Gaps: x.cursor.Gaps}
 	for bucket, count := range counts {
 		if result.Total += count; b != (Breakdown{}) {
 			result.Buckets = append(result.Buckets, BucketCount{bucket, count})

@@ -23,14 +23,33 @@ const (
 	descendingFlag      = 1
 	allowIncompleteFlag = 2
 	denseFlag           = 4
+	baseFlag            = 8
 )
 
 var cursorEncoding = base64.RawURLEncoding.Strict()
 
-// cursor is the whole state of a query between pages. No node keeps any.
+// tokenKind says where a client can send an encoded cursor.
+type tokenKind uint8
+
+const (
+	queryCursor tokenKind = iota
+	tailCursor
+	snapshotToken
+)
+
+func (k tokenKind) String() string {
+	return [...]string{"a query's cursor", "a tail's cursor", "a snapshot token"}[k]
+}
+
+// cursor is the whole state of a query or tail between pages. No node keeps any.
 type cursor struct {
+	Kind     tokenKind
 	Query    Query
 	Snapshot catalog.Snapshot
+	// Floor is the retention floor at the time of the snapshot.
+	Floor int64
+	// PartialGroups lists the groups in which the snapshot omits a shard, because its frontier was unknown.
+	PartialGroups []row.GroupID
 	// FirstGeneration was pinned by the first page. A page needs a generation at least as new as NewestGeneration.
 	FirstGeneration, NewestGeneration uint64
 	// OldestTime is a lower bound on the times of the snapshot's rows in the range.
@@ -71,17 +90,20 @@ func (c *cursor) encode(key []byte) string {
 	if c.IsDense {
 		flags |= denseFlag
 	}
-	data := appendUvarints([]byte{cursorVersion}, flags, c.FirstGeneration, c.NewestGeneration, uint64(c.Snapshot.LastShard))
+	if c.Snapshot.Base != nil {
+		flags |= baseFlag
+	}
+	data := appendUvarints([]byte{cursorVersion}, flags, uint64(c.Kind), c.FirstGeneration, c.NewestGeneration)
 	data = row.AppendBytes(data, []byte(c.Query.Filter))
-	data = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(data, c.Query.Start), c.Query.End), c.OldestTime)
+	for _, time := range [...]int64{c.Query.Start, c.Query.End, c.OldestTime, c.Floor} {
+		data = binary.AppendVarint(data, time)
+	}
 	data = appendKey(appendKey(data, c.Remaining.Low, 0), c.Remaining.High, 0)
-	data = appendUvarints(data, uint64(len(c.Query.Groups)), uint64(len(c.Snapshot.Frontiers)), uint64(len(c.Gaps)))
-	for _, group := range c.Query.Groups {
-		data = appendUvarints(data, uint64(group))
+	data = appendGroups(appendGroups(data, c.Query.Groups), c.PartialGroups)
+	if data = appendSnapshot(data, &c.Snapshot); c.Snapshot.Base != nil {
+		data = appendSnapshot(data, c.Snapshot.Base)
 	}
-	for _, frontier := range c.Snapshot.Frontiers {
-		data = appendUvarints(data, uint64(c.Snapshot.LastShard-frontier.Shard), uint64(frontier.Offset))
-	}
+	data = appendUvarints(data, uint64(len(c.Gaps)))
 	for _, gap := range c.Gaps {
 		data = binary.AppendVarint(binary.AppendVarint(appendUvarints(data, uint64(gap.Group)), gap.MinTime), gap.MaxTime)
 		data = row.AppendBytes(row.AppendBytes(data, []byte(gap.Source)), []byte(gap.Cause))
@@ -89,42 +111,89 @@ func (c *cursor) encode(key []byte) string {
 	return cursorEncoding.EncodeToString(append(data, computeTag(key, data)...))
 }
 
+// decodeToken decodes a cursor or snapshot token from a client.
+func (e *Engine) decodeToken(encoded string, expected tokenKind) (cursor, error) {
+	field := "cursor"
+	if expected == snapshotToken {
+		field = "snapshot"
+	}
+	decoded, err := decodeCursor(encoded, e.Member.Current().Settings.CursorKey)
+	if err != nil {
+		return cursor{}, failure.Errorf(failure.InvalidRequest, "%s %w", field, err)
+	}
+	if decoded.Kind != expected {
+		return cursor{}, failure.Errorf(failure.InvalidRequest, "%s is %s, expected %s", field, decoded.Kind, expected)
+	}
+	return decoded, nil
+}
+
+// decodeCursor returns errors whose message continues the name of a field.
 func decodeCursor(encoded string, key []byte) (cursor, error) {
 	data, err := cursorEncoding.DecodeString(encoded)
 	size := len(data) - cursorTagSize
 	if err != nil || size < 1 || !hmac.Equal(data[size:], computeTag(key, data[:size])) {
-		return cursor{}, failure.Errorf(failure.InvalidRequest, "cursor is altered, truncated or from another cluster")
+		return cursor{}, failure.Errorf(failure.InvalidRequest, "is altered, truncated or from another cluster")
 	}
 	if data[0] != cursorVersion {
-		return cursor{}, failure.Errorf(failure.InvalidRequest, "cursor has the unsupported version %d", data[0])
+		return cursor{}, failure.Errorf(failure.InvalidRequest, "has the unsupported version %d", data[0])
 	}
 	reader := &row.Reader{Rest: data[1:size]}
 	flags := reader.ReadUvarint()
-	c := cursor{FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint(), IsDense: flags&denseFlag != 0}
-	c.Snapshot.LastShard = row.ShardID(reader.ReadUvarint())
-	c.Query = Query{
-		Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),
-		Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,
+	c := cursor{
+		Kind: tokenKind(reader.ReadUvarint()), FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint(),
+		Query: Query{
+			Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),
+			Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,
+		},
+		OldestTime: reader.ReadVarint(), Floor: reader.ReadVarint(), IsDense: flags&denseFlag != 0,
+		Remaining: row.Range{Low: readKey(reader, 0), High: readKey(reader, 0)},
 	}
-	c.OldestTime = reader.ReadVarint()
-	c.Remaining = row.Range{Low: readKey(reader, 0), High: readKey(reader, 0)}
-	groupCount, frontierCount, gapCount := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	for ; groupCount > 0 && !reader.Failed; groupCount-- {
-		c.Query.Groups = append(c.Query.Groups, row.GroupID(reader.ReadUvarint()))
+	c.Query.Groups, c.PartialGroups, c.Snapshot = readGroups(reader), readGroups(reader), readSnapshot(reader)
+	if flags&baseFlag != 0 {
+		c.Snapshot.Base = new(readSnapshot(reader))
 	}
-	for ; frontierCount > 0 && !reader.Failed; frontierCount-- {
-		shard := c.Snapshot.LastShard - row.ShardID(reader.ReadUvarint())
-		c.Snapshot.Frontiers = append(c.Snapshot.Frontiers, row.Position{Shard: shard, Offset: uint32(reader.ReadUvarint())})
-	}
-	for ; gapCount > 0 && !reader.Failed; gapCount-- {
+	for gapCount := reader.ReadUvarint(); gapCount > 0 && !reader.Failed; gapCount-- {
 		c.Gaps = append(c.Gaps, Gap{row.GroupID(reader.ReadUvarint()), catalog.Gap{
 			MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint(), Source: string(reader.ReadBytes()), Cause: string(reader.ReadBytes()),
 		}})
 	}
-	if reader.Failed || len(reader.Rest) > 0 {
-		return cursor{}, failure.Errorf(failure.InvalidRequest, "cursor is malformed")
+	if reader.Failed || len(reader.Rest) > 0 || c.Kind > snapshotToken {
+		return cursor{}, failure.Errorf(failure.InvalidRequest, "is malformed")
 	}
 	return c, nil
+}
+
+func appendGroups(dst []byte, groups []row.GroupID) []byte {
+	dst = appendUvarints(dst, uint64(len(groups)))
+	for _, group := range groups {
+		dst = appendUvarints(dst, uint64(group))
+	}
+	return dst
+}
+
+func readGroups(reader *row.Reader) (groups []row.GroupID) {
+	for count := reader.ReadUvarint(); count > 0 && !reader.Failed; count-- {
+		groups = append(groups, row.GroupID(reader.ReadUvarint()))
+	}
+	return groups
+}
+
+// appendSnapshot leaves out snapshot.Base.
+func appendSnapshot(dst []byte, snapshot *catalog.Snapshot) []byte {
+	dst = appendUvarints(dst, uint64(snapshot.LastShard), uint64(len(snapshot.Frontiers)))
+	for _, frontier := range snapshot.Frontiers {
+		dst = appendUvarints(dst, uint64(snapshot.LastShard-frontier.Shard), uint64(frontier.Offset))
+	}
+	return dst
+}
+
+func readSnapshot(reader *row.Reader) catalog.Snapshot {
+	snapshot := catalog.Snapshot{LastShard: row.ShardID(reader.ReadUvarint())}
+	for count := reader.ReadUvarint(); count > 0 && !reader.Failed; count-- {
+		shard := snapshot.LastShard - row.ShardID(reader.ReadUvarint())
+		snapshot.Frontiers = append(snapshot.Frontiers, row.Position{Shard: shard, Offset: uint32(reader.ReadUvarint())})
+	}
+	return snapshot
 }
 
 func computeTag(key, data []byte) []byte {

@@ -16,8 +16,9 @@ import (
 var (
 	testKey    = []byte("key")
 	testCursor = cursor{
-		Query:           Query{"a OR b", []row.GroupID{1, 300}, math.MinInt64, math.MaxInt64, true, true},
-		Snapshot:        catalog.Snapshot{LastShard: 90, Frontiers: []row.Position{{Shard: 3, Offset: 7}, {Shard: 90}}},
+		Query:    Query{"a OR b", []row.GroupID{1, 300}, math.MinInt64, math.MaxInt64, true, true, ""},
+		Snapshot: catalog.Snapshot{LastShard: 90, Frontiers: []row.Position{{Shard: 3, Offset: 7}, {Shard: 90}}, Base: &catalog.Snapshot{LastShard: 4}},
+		Kind:     tailCursor, Floor: -9, PartialGroups: []row.GroupID{300},
 		FirstGeneration: 5, NewestGeneration: 9, OldestTime: -7, IsDense: true,
 		Remaining: row.Range{Low: row.Key{Time: -4}, High: row.Key{Time: 8, Node: 2, Sequence: row.Sequence{High: math.MaxUint64, Low: 1}, Index: 6}},
 		Gaps:      []Gap{{1, catalog.Gap{MinTime: -1, MaxTime: 2, Source: "part 1-0", Cause: "missing"}}},

@@ -43,6 +43,8 @@ type Query struct {
 	Start, End      int64
 	Descending      bool
 	AllowIncomplete bool
+	// Snapshot is the token of an earlier answer's snapshot, or empty to take a new one.
+	Snapshot string
 }
 
 // Page is one answer.
@@ -51,6 +53,8 @@ type Page struct {
 	Rows [][]byte
 	// NextCursor is empty if the query has ended.
 	NextCursor string
+	// Snapshot is the token for Query.Snapshot.
+	Snapshot string
 	// Generation is the one that the query pinned at its start.
 	Generation uint64
 	Gaps       []Gap
@@ -159,17 +163,21 @@ func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(cont
 	}
 	defer release()
 	run := execution{Engine: e, class: schedule.NewQuery, deadline: time.Now().Add(pageBudget)}
-	if err := run.takeSnapshot(ctx, query); err != nil {
+	if err := run.openSnapshot(ctx, query); err != nil {
 		return nil, err
 	}
 	return readWithRetries(ctx, run, read)
 }
 
 func runCursor[T any](ctx context.Context, e *Engine, encodedCursor string, read func(context.Context, *execution) (*T, error)) (*T, error) {
-	decoded, err := decodeCursor(encodedCursor, e.Member.Current().Settings.CursorKey)
+	decoded, err := e.decodeToken(encodedCursor, queryCursor)
 	if err != nil {
 		return nil, err
 	}
+	return resumeCursor(ctx, e, decoded, read)
+}
+
+func resumeCursor[T any](ctx context.Context, e *Engine, decoded cursor, read func(context.Context, *execution) (*T, error)) (*T, error) {
 	release, err := e.admission.admitContinuation(ctx)
 	if err != nil {
 		return nil, err

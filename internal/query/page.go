@@ -34,7 +34,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	if isPastFloor && !descending {
 		return nil, x.newGoneError()
 	}
-	page := &Page{Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
+	page := &Page{Snapshot: x.encodeSnapshot(), Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
 	covered := map[sourceName]bool{}
 	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
@@ -126,7 +126,10 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 			scanned.High = rest.Low
 		}
 	}
-	hits, err = mergeMatches(replies, scanned, descending, hits, limit)
+	earlierCount := len(hits)
+	if hits, err = mergeMatches(replies, scanned, descending, hits, limit); err == nil && x.cursor.Snapshot.Base != nil {
+		return x.dropDeliveredHits(ctx, hits, earlierCount, scanned, limit)
+	}
 	return hits, scanned, err
 }
 

@@ -105,8 +105,9 @@ func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, err
 // window, so no position is visited twice.
 func (x *execution) visitSources(isRelevant func(minTime, maxTime int64) bool, visit func(*source)) error {
 	snapshot := &x.cursor.Snapshot
+	isInBase := x.newBaseTest()
 	visitReadable := func(candidate *source) {
-		if len(x.skipped) == 0 || !x.skipped[candidate.getName()] {
+		if !isInBase(candidate) && (len(x.skipped) == 0 || !x.skipped[candidate.getName()]) {
 			visit(candidate)
 		}
 	}

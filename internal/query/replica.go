@@ -37,6 +37,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 	r.encoders.New = func() any { return &row.JSONEncoder{} }
 	scanMethod.Handle(files.Endpoint, r.handleScan)
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
+	findMethod.Handle(files.Endpoint, r.handleFind)
 	countMethod.Handle(files.Endpoint, r.handleCount)
 	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r.indexes.run

@@ -27,6 +27,9 @@ type runReader struct {
 func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
 	loader, readers := &journalLoader{journalPrefix: p, pacer: &s.pacer}, make([]runReader, len(p.runs))
 	for index, run := range p.runs {
+		if s.Snapshot != nil && s.Snapshot.IsInBase(row.Position{Shard: p.index.shard, Offset: run.end - 1}) {
+			continue
+		}
 		readers[index] = runReader{loader: loader, run: run}
 		s.addCursor(cursor{sourceIndex: sourceIndex, journal: &readers[index]}, run.minTime, run.maxTime)
 	}

@@ -1,0 +1,73 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// encodeSnapshot returns the token with which other queries read the same rows. A tail has none.
+func (x *execution) encodeSnapshot() string {
+	c := &x.cursor
+	if c.Kind != queryCursor {
+		return ""
+	}
+	token := cursor{
+		Kind: snapshotToken, Query: Query{Groups: c.Query.Groups}, Snapshot: c.Snapshot,
+		Floor: c.Floor, PartialGroups: c.PartialGroups, FirstGeneration: c.FirstGeneration,
+	}
+	return token.encode(x.generation.Settings.CursorKey)
+}
+
+// openSnapshot starts the cursor of query, on the snapshot that it names or else on a new one.
+func (x *execution) openSnapshot(ctx context.Context, query Query) error {
+	if query.Snapshot != "" {
+		return x.reopenSnapshot(ctx, query)
+	}
+	if err := x.takeSnapshot(ctx, query); err != nil {
+		return err
+	}
+	x.cursor.Floor = x.generation.Floor
+	for _, gap := range x.cursor.Gaps { // So far, these are the shards without a frontier.
+		x.cursor.PartialGroups = append(x.cursor.PartialGroups, gap.Group)
+	}
+	return nil
+}
+
+func (x *execution) reopenSnapshot(ctx context.Context, query Query) error {
+	token, err := x.decodeToken(query.Snapshot, snapshotToken)
+	if err != nil {
+		return err
+	}
+	if query.Snapshot = ""; len(query.Groups) == 0 {
+		query.Groups = token.Query.Groups
+	}
+	for _, group := range query.Groups {
+		if len(token.Query.Groups) > 0 && !slices.Contains(token.Query.Groups, group) {
+			return failure.Errorf(failure.InvalidRequest, "groups: group %d is not in the snapshot, which has the groups %v", group, token.Query.Groups)
+		}
+	}
+	// A new snapshot has every retained row of the token's, so its bound on the oldest row holds for both.
+	if err := x.takeSnapshot(ctx, query); err != nil {
+		return err
+	}
+	if floor := x.Member.Current().Floor; token.Floor < query.Start && query.Start < min(floor, query.End) {
+		return failure.Errorf(failure.Gone, "the snapshot had rows from start %s, but retention has passed them; the floor is %s",
+			row.AppendTime(nil, query.Start), row.AppendTime(nil, floor))
+	}
+	c := &x.cursor
+	c.Snapshot, c.Floor, c.PartialGroups, c.FirstGeneration = token.Snapshot, token.Floor, token.PartialGroups, token.FirstGeneration
+	for _, group := range x.getGroups() {
+		if slices.Contains(token.PartialGroups, group) {
+			gap := catalog.Gap{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Source: "the snapshot", Cause: "a shard had no quorum when it was taken"}
+			if err := x.reportGap(Gap{group, gap}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+// A tail is a series of steps. Each step takes a snapshot and pages through the rows that the previous snapshot, its
+// base, has no copy of. Between steps, the cursor has the last snapshot and an empty Remaining.
+
+const (
+	// DefaultTailWait and MaxTailWait bound how long a poll waits for rows.
+	DefaultTailWait = 10 * time.Second
+	MaxTailWait     = 20 * time.Second
+	// tailStepInterval is the pause after a step that found no row.
+	tailStepInterval = 50 * time.Millisecond
+)
+
+// StartTail returns an empty page whose cursor follows the commits after query.Snapshot, or else after this call.
+func (e *Engine) StartTail(ctx context.Context, query Query) (*Page, error) {
+	if query.Descending {
+		return nil, failure.Errorf(failure.InvalidRequest, `order is "desc", but a tail only ascends`)
+	}
+	return runQuery(ctx, e, query, func(ctx context.Context, x *execution) (*Page, error) {
+		x.cursor.Kind, x.cursor.Remaining = tailCursor, row.Range{}
+		return x.readTailPage(ctx, 1)
+	})
+}
+
+// ContinueTail returns the next rows of a tail, or an empty page if none is committed within wait.
+func (e *Engine) ContinueTail(ctx context.Context, encodedCursor string, limit int, wait time.Duration) (*Page, error) {
+	deadline := time.Now().Add(wait)
+	// gaps holds those of this poll's earlier pages, which the client does not receive.
+	var gaps []Gap
+	for {
+		previous, err := e.decodeToken(encodedCursor, tailCursor)
+		if err != nil {
+			return nil, err
+		}
+		previous.Gaps = gaps
+		page, err := e.advanceTail(ctx, previous, limit)
+		// A poll must not delay the shutdown of its node.
+		if err != nil || len(page.Rows) > 0 || !time.Now().Before(deadline) || e.Member.Current().GetNode(e.Self).State == catalog.NodeStopping {
+			return page, err
+		}
+		encodedCursor, gaps = page.NextCursor, page.Gaps
+		if previous.Remaining.IsEmpty() && !schedule.Sleep(ctx, min(tailStepInterval, time.Until(deadline))) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// advanceTail returns the next page of the current step, or the first page of a new one.
+func (e *Engine) advanceTail(ctx context.Context, previous cursor, limit int) (*Page, error) {
+	if !previous.Remaining.IsEmpty() {
+		return resumeCursor(ctx, e, previous, func(ctx context.Context, x *execution) (*Page, error) { return x.readTailPage(ctx, limit) })
+	}
+	return runQuery(ctx, e, previous.Query, func(ctx context.Context, x *execution) (*Page, error) {
+		if baseTime := previous.Floor + int64(x.generation.Settings.Retention); baseTime < x.floor {
+			return nil, failure.Errorf(failure.Gone, "the tail's cursor is from %s, and retention has passed the rows committed since; the floor is %s",
+				row.AppendTime(nil, baseTime), row.AppendTime(nil, x.floor))
+		}
+		x.cursor.Kind = tailCursor
+		x.cursor.Snapshot = subtractSnapshot(x.cursor.Snapshot, previous.Snapshot)
+		for _, gap := range previous.Gaps {
+			x.cursor.addGap(gap)
+		}
+		return x.readTailPage(ctx, limit)
+	})
+}
+
+// subtractSnapshot returns the batches of snapshot that are not in base. A shard whose frontier is unknown keeps that
+// of base, so that a later step does not deliver its rows again.
+func subtractSnapshot(snapshot, base catalog.Snapshot) catalog.Snapshot {
+	snapshot.Frontiers, snapshot.Base = slices.Clone(snapshot.Frontiers), &base
+	for index, frontier := range snapshot.Frontiers {
+		baseOffset, _ := base.GetFrontier(frontier.Shard)
+		snapshot.Frontiers[index].Offset = max(frontier.Offset, baseOffset)
+	}
+	return snapshot
+}
+
+func (x *execution) readTailPage(ctx context.Context, limit int) (*Page, error) {
+	page, err := x.readPage(ctx, limit)
+	if err == nil && page.NextCursor == "" {
+		x.cursor.Snapshot.Base = nil
+		page.NextCursor = x.cursor.encode(x.generation.Settings.CursorKey)
+	}
+	return page, err
+}
+
+// newBaseTest returns a function that reports whether all rows of a source are in the base of the snapshot.
+func (x *execution) newBaseTest() func(*source) bool {
+	snapshot := &x.cursor.Snapshot
+	if snapshot.Base == nil {
+		return func(*source) bool { return false }
+	}
+	published := x.getPublishedBase()
+	return func(candidate *source) bool {
+		if candidate.part != nil {
+			return published.ContainsShards(candidate.Info.MinShard, candidate.Info.MaxShard)
+		}
+		return snapshot.IsInBase(row.Position{Shard: candidate.Shard, Offset: candidate.Length - 1})
+	}
+}
+
+// getPublishedBase returns the base without the frontiers of shards that a journal still serves. No part has their
+// rows, although the IDs of a compacted part's shards can span those of another group.
+func (x *execution) getPublishedBase() catalog.Snapshot {
+	base := *x.cursor.Snapshot.Base
+	isServing := map[row.ShardID]bool{}
+	for shard := range x.generation.Shards() {
+		isServing[shard.ID] = true
+	}
+	base.Frontiers = slices.DeleteFunc(slices.Clone(base.Frontiers), func(frontier row.Position) bool { return isServing[frontier.Shard] })
+	return base
+}
