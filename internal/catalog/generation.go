@@ -29,6 +29,7 @@ type Generation struct {
 	LastBuild BuildID
 	// MinIncarnation is above every incarnation that an edit lost with a quorum can have granted.
 	MinIncarnation Incarnation
+	Restore        Restore
 }
 
 // Settings are the parameters that every node of a cluster shares.
