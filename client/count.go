@@ -20,6 +20,7 @@ type Count struct {
 	// Buckets is sorted by time, then by descending count, and has no empty bucket.
 	Buckets    []Bucket `json:"buckets"`
 	Generation uint64   `json:"generation"`
+	Snapshot   string   `json:"snapshot"`
 	Incomplete bool     `json:"incomplete"`
 	Gaps       []Gap    `json:"gaps"`
 }
@@ -33,7 +34,7 @@ type Bucket struct {
 	Count int64           `json:"count"`
 }
 
-// Count counts the rows of a query in a new snapshot.
+// Count counts the rows of a query.
 func (c *Client) Count(ctx context.Context, query Query, breakdown Breakdown) (*Count, error) {
 	return postJSON[Count](ctx, c, "/api/v1/count", struct {
 		Query

@@ -16,6 +16,8 @@ type Page struct {
 	NextCursor string `json:"next_cursor"`
 	// Generation is the catalog generation that the first page pinned.
 	Generation uint64 `json:"generation"`
+	// Snapshot is the token for Query.Snapshot. A tail's pages have none.
+	Snapshot string `json:"snapshot"`
 	// Incomplete is true if this page or an earlier one skipped a source. Gaps names those sources.
 	Incomplete bool     `json:"incomplete"`
 	Gaps       []Gap    `json:"gaps"`

@@ -10,6 +10,8 @@ import (
 	"time"
 )
 
+const queryPath = "/api/v1/query"
+
 // Order is the direction in which a query returns row keys.
 type Order string
 
@@ -41,13 +43,15 @@ type Query struct {
 	Limit int `json:"limit,omitzero"`
 	// AllowIncomplete reports an unreadable source in Page.Gaps instead of failing.
 	AllowIncomplete bool `json:"allow_incomplete,omitzero"`
+	// Snapshot is a Page.Snapshot or Count.Snapshot, whose rows the query reads. If it is empty, the query takes a new one.
+	Snapshot string `json:"snapshot,omitzero"`
 	// MaxRows makes Pages and Rows stop after this many rows in total; 0 means no bound.
 	MaxRows int `json:"-"`
 }
 
 // Query takes a snapshot and returns its first page.
 func (c *Client) Query(ctx context.Context, query Query) (*Page, error) {
-	return c.requestPage(ctx, query)
+	return c.requestPage(ctx, queryPath, query)
 }
 
 // Continue returns the page at cursor, which is a Page.NextCursor from any node. A limit of 0 means DefaultLimit.
@@ -55,18 +59,21 @@ func (c *Client) Continue(ctx context.Context, cursor string, limit int) (*Page,
 	if cursor == "" {
 		return nil, errors.New("cursor is empty: the query has no further page")
 	}
-	return c.requestPage(ctx, struct {
-		Cursor string `json:"cursor"`
-		Limit  int    `json:"limit,omitzero"`
-	}{cursor, limit})
+	return c.requestPage(ctx, queryPath, continuation{Cursor: cursor, Limit: limit})
 }
 
-func (c *Client) requestPage(ctx context.Context, parameters any) (*Page, error) {
+type continuation struct {
+	Cursor string `json:"cursor"`
+	Limit  int    `json:"limit,omitzero"`
+	Wait   string `json:"wait,omitzero"`
+}
+
+func (c *Client) requestPage(ctx context.Context, path string, parameters any) (*Page, error) {
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
 	}
-	body, err = c.send(ctx, request{http.MethodPost, "/api/v1/query", http.Header{"Content-Type": {"application/json"}}, body})
+	body, err = c.send(ctx, request{http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, body})
 	if err != nil {
 		return nil, err
 	}

@@ -4,9 +4,6 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
-	"strconv"
-	"strings"
-	"time"
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/query"
@@ -23,6 +20,7 @@ type countResponse struct {
 	Total      int64         `json:"total"`
 	Buckets    []countBucket `json:"buckets"`
 	Generation uint64        `json:"generation"`
+	Snapshot   string        `json:"snapshot"`
 	Incomplete bool          `json:"incomplete"`
 	Gaps       []gap         `json:"gaps"`
 }
@@ -55,7 +53,7 @@ func (s *Server) handleCount(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	response := countResponse{count.Total, make([]countBucket, len(count.Buckets)), count.Generation, len(count.Gaps) > 0, convertGaps(count.Gaps)}
+	response := countResponse{count.Total, make([]countBucket, len(count.Buckets)), count.Generation, count.Snapshot, len(count.Gaps) > 0, convertGaps(count.Gaps)}
 	for index, bucket := range count.Buckets {
 		if response.Buckets[index] = (countBucket{nil, json.RawMessage(bucket.Value), bucket.Count}); breakdown.Interval > 0 {
 			response.Buckets[index].timeRange = new(newTimeRange(bucket.Start, bucket.Start+min(breakdown.Interval-1, math.MaxInt64-max(bucket.Start, 0))))
@@ -64,17 +62,10 @@ func (s *Server) handleCount(w http.ResponseWriter, r *http.Request) error {
 	return WriteJSON(w, response)
 }
 
-// parseInterval reads a duration such as "1m", or nanoseconds. It returns 0 if there is none.
+// parseInterval returns 0 if there is no bucket.
 func parseInterval(raw json.RawMessage) (int64, error) {
-	text := strings.Trim(string(raw), `"`)
-	if text == "" || text == "null" {
-		return 0, nil
-	}
-	if _, err := strconv.Atoi(text); err == nil {
-		text += "ns"
-	}
-	interval, err := time.ParseDuration(text)
-	if err != nil || interval <= 0 {
+	interval, isPresent, err := parseDuration(raw)
+	if err != nil || isPresent && interval <= 0 {
 		return 0, failure.Errorf(failure.InvalidRequest, `bucket is %s, expected a positive duration such as "1m" or "24h"`, raw)
 	}
 	return int64(interval), nil

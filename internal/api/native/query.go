@@ -23,10 +23,22 @@ type queryRequest struct {
 	Limit *int `json:"limit"`
 }
 
+func (r *queryRequest) getQueryAndLimit() (parsed query.Query, limit int, err error) {
+	if limit = query.DefaultLimit; r.Limit != nil {
+		limit = *r.Limit
+	}
+	if limit < 1 || limit > query.MaxLimit {
+		return parsed, 0, failure.Errorf(failure.InvalidRequest, "limit is %d, expected 1 to %d", limit, query.MaxLimit)
+	}
+	parsed, err = r.getQuery()
+	return parsed, limit, err
+}
+
 // pageTrailer holds the fields of a page that follow its rows.
 type pageTrailer struct {
 	NextCursor *string  `json:"next_cursor"`
 	Generation uint64   `json:"generation"`
+	Snapshot   string   `json:"snapshot,omitempty"`
 	Incomplete bool     `json:"incomplete"`
 	Gaps       []gap    `json:"gaps"`
 	Coverage   coverage `json:"coverage"`
@@ -64,14 +76,7 @@ func (s *Server) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err := ReadJSON(r, &request); err != nil {
 		return err
 	}
-	limit := query.DefaultLimit
-	if request.Limit != nil {
-		limit = *request.Limit
-	}
-	if limit < 1 || limit > query.MaxLimit {
-		return failure.Errorf(failure.InvalidRequest, "limit is %d, expected 1 to %d", limit, query.MaxLimit)
-	}
-	parsed, err := request.getQuery()
+	parsed, limit, err := request.getQueryAndLimit()
 	if err != nil {
 		return err
 	}
@@ -118,7 +123,7 @@ func (s *Server) writePage(w http.ResponseWriter, page *query.Page, duration tim
 func newPageTrailer(page *query.Page, duration time.Duration) *pageTrailer {
 	covered := page.Coverage
 	trailer := &pageTrailer{
-		Generation: page.Generation, Incomplete: len(page.Gaps) > 0, Gaps: convertGaps(page.Gaps),
+		Generation: page.Generation, Snapshot: page.Snapshot, Incomplete: len(page.Gaps) > 0, Gaps: convertGaps(page.Gaps),
 		Coverage: coverage{
 			timeRange{timestamp(covered.Range.Low.Time), timestamp(covered.Range.High.Time)},
 			timestamp(covered.Floor), covered.Groups, make([]sourceCoverage, len(covered.Sources)), covered.IsTruncated,

@@ -3,7 +3,9 @@ package native
 import (
 	"encoding/json"
 	"math"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tovana/tollway/internal/api/jsonl"
 	"github.com/tovana/tollway/internal/failure"
@@ -19,12 +21,13 @@ type selection struct {
 	End             json.RawMessage `json:"end"`
 	Order           string          `json:"order"`
 	AllowIncomplete bool            `json:"allow_incomplete"`
+	Snapshot        string          `json:"snapshot"`
 	// Cursor takes precedence: it holds the fields above as the first page received them.
 	Cursor *string `json:"cursor"`
 }
 
 func (s *selection) getQuery() (parsed query.Query, err error) {
-	parsed = query.Query{Filter: s.Query, Groups: s.Groups, AllowIncomplete: s.AllowIncomplete}
+	parsed = query.Query{Filter: s.Query, Groups: s.Groups, AllowIncomplete: s.AllowIncomplete, Snapshot: s.Snapshot}
 	switch strings.ToLower(s.Order) {
 	case "", "asc":
 	case "desc":
@@ -53,6 +56,19 @@ func parseTime(field string, raw json.RawMessage, defaultTime int64) (int64, err
 		return 0, failure.Errorf(failure.InvalidRequest, "%s: %w", field, err)
 	}
 	return parsed, nil
+}
+
+// parseDuration reads a duration such as "1m", or nanoseconds.
+func parseDuration(raw json.RawMessage) (duration time.Duration, isPresent bool, err error) {
+	text := strings.Trim(string(raw), `"`)
+	if text == "" || text == "null" {
+		return 0, false, nil
+	}
+	if _, err := strconv.Atoi(text); err == nil {
+		text += "ns"
+	}
+	duration, err = time.ParseDuration(text)
+	return duration, true, err
 }
 
 // timestamp is Unix nanoseconds, shown as RFC 3339 in UTC with nine fractional digits.

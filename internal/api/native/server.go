@@ -15,6 +15,7 @@ import (
 	"github.com/tovana/tollway/internal/api/jsonl"
 	"github.com/tovana/tollway/internal/control"
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/intake"
 	"github.com/tovana/tollway/internal/query"
 )
@@ -41,6 +42,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle("POST /api/v1/append", Handler(s.handleAppend))
 	mux.Handle("POST /api/v1/query", Handler(s.handleQuery))
 	mux.Handle("POST /api/v1/count", Handler(s.handleCount))
+	mux.Handle("POST /api/v1/tail", Handler(s.handleTail))
 	mux.Handle("GET /api/v1/catalog", Handler(s.handleCatalog))
 }
 
@@ -59,7 +61,11 @@ func WriteError(w http.ResponseWriter, err error) {
 	if code == failure.Overloaded || code == failure.Unavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	body, _ := json.Marshal(map[string]map[string]string{"error": {"code": string(code), "message": err.Error()}}) // Strings always encode.
+	details := map[string]any{"code": code, "message": err.Error()}
+	if located, ok := errors.AsType[*filter.SyntaxError](err); ok {
+		details["line"], details["column"] = located.Line, located.Column
+	}
+	body, _ := json.Marshal(map[string]any{"error": details}) // Strings and integers always encode.
 	writeBody(w, status, append(body, '\n'))
 }
 
