@@ -25,6 +25,7 @@ type Edit struct {
 	AbortBuild     *AbortBuild     `cbor:",omitempty"`
 	FinishBuild    *FinishBuild    `cbor:",omitempty"`
 	MergeWindows   *MergeWindows   `cbor:",omitempty"`
+	ExpandPage     *ExpandPage     `cbor:",omitempty"`
 	RaiseFloor     *RaiseFloor     `cbor:",omitempty"`
 	Reclaim        *Reclaim        `cbor:",omitempty"`
 	DeclareLost    *DeclareLost    `cbor:",omitempty"`
@@ -76,6 +77,8 @@ func (e Edit) applyTo(g *Generation) error {
 		return e.FinishBuild.applyTo(g)
 	case e.MergeWindows != nil:
 		return e.MergeWindows.applyTo(g)
+	case e.ExpandPage != nil:
+		return e.ExpandPage.applyTo(g)
 	case e.RaiseFloor != nil:
 		return e.RaiseFloor.applyTo(g)
 	case e.Reclaim != nil:

@@ -10,6 +10,7 @@ import (
 type StartBuild struct {
 	Windows
 	Inputs     []PartID
+	IsPaging   bool
 	Placements []SlicePlacement
 }
 
@@ -28,7 +29,7 @@ func (e *StartBuild) applyTo(g *Generation) error {
 		return err
 	}
 	g.LastBuild++
-	build := &Build{ID: g.LastBuild, Windows: e.Windows, Inputs: e.Inputs}
+	build := &Build{ID: g.LastBuild, Windows: e.Windows, Inputs: e.Inputs, IsPaging: e.IsPaging}
 	for _, placement := range e.Placements {
 		if err := g.checkPlacement(placement.Nodes); err != nil {
 			return err
@@ -93,7 +94,7 @@ func (e *FinishBuild) applyTo(g *Generation) error {
 	if _, err := g.removeBuild(e.ID); err != nil {
 		return err
 	}
-	return g.replaceSources(build.Windows, build.Inputs, parts)
+	return g.replaceSources(build, parts)
 }
 
 // MergeWindows makes one Segment of an empty journal or of adjacent Segments. It needs no build, because it
@@ -104,7 +105,7 @@ func (e *MergeWindows) applyTo(g *Generation) error {
 	if g.IsBuilding(e.Windows) {
 		return newConflict("windows %+v are being built", e.Windows)
 	}
-	return g.replaceSources(e.Windows, nil, nil)
+	return g.replaceSources(&Build{Windows: e.Windows}, nil)
 }
 
 // BuildInput is what a build reads: a sealed journal, or parts of adjacent Segments.
@@ -133,7 +134,10 @@ func (g *Generation) GetBuildInput(windows Windows, inputs []PartID) (*BuildInpu
 		return input, nil
 	}
 	segments, _ := group.GetSegments(windows.FirstWindow, windows.LastWindow)
-	nextWindow := windows.FirstWindow
+	nextWindow, isInput := windows.FirstWindow, make(map[PartID]bool, len(inputs))
+	for _, id := range inputs {
+		isInput[id] = true
+	}
 	for _, segment := range segments {
 		if segment.FirstWindow != nextWindow {
 			break
@@ -141,7 +145,7 @@ func (g *Generation) GetBuildInput(windows Windows, inputs []PartID) (*BuildInpu
 		nextWindow = segment.LastWindow + 1
 		input.Output.Level = max(input.Output.Level, segment.Level+min(1, len(segments)-1))
 		for _, part := range segment.Parts {
-			if slices.Contains(inputs, part.ID) {
+			if isInput[part.ID] {
 				input.Parts = append(input.Parts, part)
 				input.Summary.Add(part.Info.Summary)
 			} else {
@@ -153,17 +157,28 @@ func (g *Generation) GetBuildInput(windows Windows, inputs []PartID) (*BuildInpu
 		return nil, newConflict("Segments do not cover the windows %+v exactly, or lack one of the parts %v", windows, inputs)
 	}
 	input.Output.OpenTime, input.Output.CloseTime = segments[0].OpenTime, segments[len(segments)-1].CloseTime
+	if input.Output.MergedAfter = segments[0].MergedAfter; len(segments) > 1 {
+		input.Output.MergedAfter = g.LastBuild
+	}
 	return input, nil
 }
 
 // replaceSources is the one place where the source of a window changes. It refuses to add or drop a row.
-func (g *Generation) replaceSources(windows Windows, inputs []PartID, parts []*Part) error {
-	input, err := g.GetBuildInput(windows, inputs)
+func (g *Generation) replaceSources(build *Build, parts []*Part) error {
+	windows := build.Windows
+	input, err := g.GetBuildInput(windows, build.Inputs)
 	if err != nil {
 		return err
 	}
 	if summary := sumParts(parts); summary != input.Summary {
 		return newConflict("parts of windows %+v have the summary %+v, expected %+v", windows, summary, input.Summary)
+	}
+	retired := input.Parts
+	if build.IsPaging {
+		if len(parts) != 1 || len(input.Parts) == 0 || parts[0].Info != describePage(input.Parts, parts[0].Info.ContentHash) {
+			return newConflict("output of build %d is not the page of its %d inputs", build.ID, len(input.Parts))
+		}
+		retired = deleteCopy(retired, func(part *Part) bool { return !part.Info.IsPage() })
 	}
 	segment := input.Output
 	segment.setParts(append(segment.Parts, parts...))
@@ -171,7 +186,7 @@ func (g *Generation) replaceSources(windows Windows, inputs []PartID, parts []*P
 	replaced, start := group.GetSegments(windows.FirstWindow, windows.LastWindow)
 	group.Segments = slices.Concat(group.Segments[:start], []*Segment{&segment}, group.Segments[start+len(replaced):])
 	group.Journals = deleteCopy(group.Journals, func(journal *Journal) bool { return journal == input.Journal })
-	g.retire(windows.Group, input.Journal, input.Parts)
+	g.retire(windows.Group, input.Journal, retired)
 	return nil
 }
 

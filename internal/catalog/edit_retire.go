@@ -6,7 +6,7 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// RaiseFloor raises the retention floor and retires every part that lies wholly below it.
+// RaiseFloor raises the retention floor and retires every part and page that lies wholly below it.
 type RaiseFloor struct{ Floor int64 }
 
 func (e *RaiseFloor) applyTo(g *Generation) error {
@@ -43,8 +43,9 @@ func (e *Reclaim) applyTo(g *Generation) error {
 	return nil
 }
 
-// retireParts removes parts from a Segment of group, which must be a copy, and aborts the builds that read them.
-func (g *Generation) retireParts(id row.GroupID, group *Group, segmentIndex int, isRetired func(*Part) bool) {
+// retireParts removes parts from a Segment of group, which must be a copy, and aborts the builds that read them. It
+// returns the changed Segment.
+func (g *Generation) retireParts(id row.GroupID, group *Group, segmentIndex int, isRetired func(*Part) bool) *Segment {
 	segment := copyItem(&group.Segments, segmentIndex)
 	retired := deleteCopy(segment.Parts, func(part *Part) bool { return !isRetired(part) })
 	segment.setParts(deleteCopy(segment.Parts, isRetired))
@@ -52,6 +53,7 @@ func (g *Generation) retireParts(id row.GroupID, group *Group, segmentIndex int,
 		return slices.ContainsFunc(retired, func(part *Part) bool { return slices.Contains(build.Inputs, part.ID) })
 	})
 	g.retire(id, nil, retired)
+	return segment
 }
 
 func (g *Generation) retire(group row.GroupID, journal *Journal, parts []*Part) {

@@ -138,8 +138,11 @@ type Segment struct {
 	FirstWindow, LastWindow WindowNumber
 	// OpenTime and CloseTime bound the windows on the leader's clock.
 	OpenTime, CloseTime int64
-	// Level counts the compactions that produced the Segment.
+	// Level counts the merges that produced the Segment.
 	Level int
+	// MergedAfter is the last build before the latest merge. Compaction rewrites no part of a later build.
+	MergedAfter BuildID
+	// Parts holds parts and pages.
 	Parts []*Part
 	// Summary is the sum over Parts.
 	Summary row.Summary
@@ -156,7 +159,7 @@ type PartID struct {
 
 func (id PartID) String() string { return fmt.Sprintf("%d-%d", id.Build, id.Index) }
 
-// Part is one immutable file of a Segment.
+// Part is one immutable file of a Segment. It holds rows or, if Info.IsPage, lists other parts.
 type Part struct {
 	ID      PartID
 	Copyset CopysetID
@@ -173,6 +176,7 @@ type PartInfo struct {
 	DecodedSize uint64
 	// ContentHash covers the rows. MetadataHash covers the bounds and filters, and binds them to ContentHash.
 	ContentHash, MetadataHash uint64
+	Page                      PageInfo `cbor:",omitzero"`
 }
 
 // CopysetID is an index into Generation.Copysets.
@@ -187,13 +191,15 @@ type Copyset struct {
 	ChangedAt uint64
 }
 
-// Build is the publication of a sealed journal, or the compaction of adjacent Segments.
+// Build is the publication of a sealed journal, or the compaction or paging of parts of a Segment.
 type Build struct {
 	ID BuildID
 	Windows
 	// Inputs lists the parts that a compaction rewrites. It is empty for a publication.
 	Inputs []PartID
-	Slices []*BuildSlice
+	// IsPaging makes the output one page that lists the parts of Inputs.
+	IsPaging bool
+	Slices   []*BuildSlice
 }
 
 // BuildSlice assigns one of a build's equal shares of its input to a node.

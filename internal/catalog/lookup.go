@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tovana/tollway/internal/row"
 )
+
+// minLateness is the least distance from a window at which a row goes to a part for late or future rows.
+const minLateness = 2 * time.Second
 
 // GetQuorum returns the number of replicas that must hold a row before it is committed.
 func (s Settings) GetQuorum() int { return s.ReplicaCount/2 + 1 }
@@ -88,7 +92,7 @@ func (g *Generation) Shards() iter.Seq[*Shard] {
 	}
 }
 
-// Parts iterates over the parts of all Segments.
+// Parts iterates over the parts and pages of all Segments. It does not enter pages.
 func (g *Generation) Parts() iter.Seq2[row.GroupID, *Part] {
 	return func(yield func(row.GroupID, *Part) bool) {
 		for id, group := range g.Groups {
@@ -155,7 +159,7 @@ func (g *Group) GetSegments(first, last WindowNumber) (segments []*Segment, star
 	return g.Segments[start:end], start
 }
 
-// FindPart returns the part and its Segment, or nils.
+// FindPart returns the part or page and its Segment, or nils. It does not enter pages.
 func (g *Group) FindPart(id PartID) (*Part, *Segment) {
 	for _, segment := range slices.Backward(g.Segments) {
 		if part := findFirst(segment.Parts, func(part *Part) bool { return part.ID == id }); part != nil {
@@ -163,6 +167,12 @@ func (g *Group) FindPart(id PartID) (*Part, *Segment) {
 		}
 	}
 	return nil, nil
+}
+
+// GetBoundaries returns the times that separate the Segment's late rows, its other rows and its future rows.
+func (s *Segment) GetBoundaries(sealInterval time.Duration) (low, high int64) {
+	lateness := int64(max(sealInterval/2, minLateness))
+	return s.OpenTime - lateness, max(s.OpenTime, s.CloseTime) + lateness
 }
 
 func (j *Journal) getShard(id row.ShardID) *Shard {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -11,16 +12,26 @@ import (
 )
 
 const (
-	passInterval = 500 * time.Millisecond
+	// Two passes are minPassInterval apart, plus passIntervalPerFile for each file, so that their share of a core
+	// does not grow with the disk.
+	minPassInterval     = 500 * time.Millisecond
+	passIntervalPerFile = 50 * time.Microsecond
 	// deletionPause spreads the file system's work, which delays the syncs of appends.
 	deletionPause = 2 * time.Millisecond
 )
 
-// repeatPaced runs a pass over the catalog until ctx ends.
-func repeatPaced(ctx context.Context, pass func(context.Context)) {
+// repeatPaced runs a pass over the node's assignment every intervalCount pass intervals, until ctx ends.
+func (s *Store) repeatPaced(ctx context.Context, intervalCount int, pass func(context.Context, *assignment)) {
 	for {
-		pass(ctx)
-		if !schedule.Sleep(ctx, passInterval) {
+		assigned, err := s.getAssignment(ctx)
+		if err != nil {
+			return
+		}
+		pass(ctx, assigned)
+		s.mutex.Lock()
+		interval := minPassInterval + time.Duration(len(s.files))*passIntervalPerFile
+		s.mutex.Unlock()
+		if !schedule.Sleep(ctx, time.Duration(intervalCount)*interval) {
 			return
 		}
 	}
@@ -39,10 +50,9 @@ func (s *Store) reconcileJournals(ctx context.Context) {
 }
 
 // deleteDeadParts deletes the files of builds that the catalog allocated and has since ended, unless it lists them
-// for this node. A build that is newer than this node's generation is therefore safe.
-func (s *Store) deleteDeadParts(ctx context.Context) {
-	generation := s.Catalog.Current()
-	dead := map[catalog.PartID]bool{}
+// for this node or a page that was not read can list them. A build that is newer than this node's generation is safe.
+func (s *Store) deleteDeadParts(ctx context.Context, assigned *assignment) {
+	generation, dead := assigned.generation, map[catalog.PartID]bool{}
 	s.mutex.Lock()
 	for id, file := range s.files {
 		if id.Build <= generation.LastBuild && !file.isWriting {
@@ -50,17 +60,21 @@ func (s *Store) deleteDeadParts(ctx context.Context) {
 		}
 	}
 	s.mutex.Unlock()
-	for _, part := range generation.Parts() {
-		if s.isHolder(generation, part) {
-			delete(dead, part.ID)
-		}
+	for held := range assigned.getCopies(roleLeaving) {
+		delete(dead, held.id)
 	}
+	unreadPages := slices.Clone(assigned.unreadPages)
 	for _, retired := range generation.Retired {
 		for _, part := range retired.Parts {
-			delete(dead, part.ID)
+			if delete(dead, part.ID); part.Info.IsPage() {
+				unreadPages = append(unreadPages, part)
+			}
 		}
 	}
 	for id := range dead {
+		if slices.ContainsFunc(unreadPages, func(page *catalog.Part) bool { return page.MayList(id) }) {
+			continue
+		}
 		// The placement can have changed during the pauses; the next pass then decides again.
 		if current := s.Catalog.Current(); generation.GetBuild(id.Build) != nil || !haveSameCopysets(generation, current) {
 			continue

@@ -2,8 +2,7 @@ package store
 
 import (
 	"context"
-	"iter"
-	"slices"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -22,20 +21,9 @@ const (
 	restoreTimeout        = time.Minute
 )
 
-// getAssignedParts iterates over the parts whose copyset has this node as a member.
-func (s *Store) getAssignedParts(generation *catalog.Generation) iter.Seq2[row.GroupID, *catalog.Part] {
-	return func(yield func(row.GroupID, *catalog.Part) bool) {
-		for group, part := range generation.Parts() {
-			if slices.Contains(generation.Copysets[part.Copyset].Nodes, s.Self.Node) && !yield(group, part) {
-				return
-			}
-		}
-	}
-}
-
 // restoreCopies makes every sealed shard and part that is assigned to this node present and whole.
-func (s *Store) restoreCopies(ctx context.Context) {
-	generation, status := s.Catalog.Current(), s.GetStatus()
+func (s *Store) restoreCopies(ctx context.Context, assigned *assignment) {
+	generation, status := assigned.generation, s.GetStatus()
 	var streams errgroup.Group
 	streams.SetLimit(restoreStreams)
 	var missingCount atomic.Int64
@@ -59,18 +47,18 @@ func (s *Store) restoreCopies(ctx context.Context) {
 		}
 	}
 	status.PartBytes = 0
-	for group, part := range s.getAssignedParts(generation) {
+	for held := range assigned.getCopies(roleMember) {
 		s.mutex.Lock()
-		file := s.files[part.ID]
+		file := s.files[held.id]
 		isPresent := file != nil && !file.isWriting && !file.isDamaged
 		s.mutex.Unlock()
 		if isPresent {
-			status.PartBytes += part.Info.FileSize
+			status.PartBytes += held.fileSize
 		} else {
-			startRestore(func(ctx context.Context) error { return s.restorePart(ctx, generation, group, part) })
+			startRestore(func(ctx context.Context) error { return s.restorePart(ctx, held) })
 		}
 	}
-	if err := streams.Wait(); err == nil {
+	if err := errors.Join(streams.Wait(), assigned.err); err == nil {
 		status.RestoredGeneration = generation.Number
 	} else if ctx.Err() == nil {
 		s.Logger.Warn("cannot restore a copy yet", "error", err)
@@ -80,7 +68,12 @@ func (s *Store) restoreCopies(ctx context.Context) {
 	s.status.Store(&status)
 }
 
-func (s *Store) restorePart(ctx context.Context, generation *catalog.Generation, group row.GroupID, part *catalog.Part) error {
+func (s *Store) restorePart(ctx context.Context, held heldCopy) error {
+	generation := s.Catalog.Current()
+	part, err := s.FindPart(ctx, generation, held.group, held.id)
+	if part == nil {
+		return err
+	}
 	content, err := s.ReadPart(ctx, generation, part)
 	if err == nil {
 		if err = s.writePart(part.ID, content); err == nil {
@@ -88,14 +81,22 @@ func (s *Store) restorePart(ctx context.Context, generation *catalog.Generation,
 			pace(ctx, part.Info.FileSize, restoreBytesPerSecond)
 		}
 	} else if content != nil && failure.GetCode(err) == failure.Missing {
-		s.rebuildMetadata(ctx, generation, group, part)
+		s.rebuildMetadata(ctx, held.group, part)
 	}
 	return err
 }
 
 // rebuildMetadata starts a compaction of one part, whose rows survive but whose bounds and filters do not.
-func (s *Store) rebuildMetadata(ctx context.Context, generation *catalog.Generation, group row.GroupID, part *catalog.Part) {
+func (s *Store) rebuildMetadata(ctx context.Context, group row.GroupID, part *catalog.Part) {
+	generation, err := s.MakeResident(ctx, group, part.ID)
+	if err != nil {
+		s.Logger.Debug("page was not expanded for a metadata rebuild", "part", part.ID.String(), "error", err)
+		return
+	}
 	_, owner := generation.Groups[group].FindPart(part.ID)
+	if owner == nil {
+		return
+	}
 	windows := catalog.Windows{Group: group, FirstWindow: owner.FirstWindow, LastWindow: owner.LastWindow}
 	if generation.IsBuilding(windows) {
 		return

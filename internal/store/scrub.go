@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -13,11 +14,12 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/schedule"
-	"github.com/tovana/tollway/internal/segment"
 )
 
 const (
 	scrubInterval = 10 * time.Second
+	// directoryListingIntervals is the number of pass intervals between two listings of the part directory.
+	directoryListingIntervals = 20
 	// The background scrubber reads slowly; a verification that an operator asked for reads fast.
 	scrubBytesPerSecond  = 4 << 20
 	verifyBytesPerSecond = 512 << 20
@@ -49,34 +51,31 @@ func (s *Store) VerifyNode(ctx context.Context, node *catalog.Node) (*ScrubResul
 
 func (s *Store) scrubContinuously(ctx context.Context) {
 	for schedule.Sleep(ctx, scrubInterval) {
-		if _, err := s.scrub(ctx, scrubBytesPerSecond); err != nil {
-			return
+		if _, err := s.scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("scrub skipped the parts of an unreadable page", "error", err)
 		}
 	}
 }
 
-// watchRemovedFiles notices missing parts without waiting for the slow pass to reach them.
-func (s *Store) watchRemovedFiles(ctx context.Context) {
-	for schedule.Sleep(ctx, scrubInterval) {
-		s.findRemovedFiles()
-	}
-}
-
-func (s *Store) findRemovedFiles() {
-	generation := s.Catalog.Current()
+// findRemovedFiles notices missing parts without waiting for the scrubber to reach them.
+func (s *Store) findRemovedFiles(_ context.Context, assigned *assignment) {
 	names, err := s.FS.List(partDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	for _, part := range s.getAssignedParts(generation) {
-		if _, ok := slices.BinarySearch(names, path.Base(getPartPath(part.ID))); !ok {
-			s.ReportError(part.ID, failure.Errorf(failure.Missing, "file of part %s was removed", part.ID))
+	for held := range assigned.getCopies(roleMember) {
+		if _, ok := slices.BinarySearch(names, path.Base(getPartPath(held.id))); !ok {
+			s.ReportError(held.id, failure.Errorf(failure.Missing, "file of part %s was removed", held.id))
 		}
 	}
 }
 
 func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, error) {
-	generation, result := s.Catalog.Current(), &ScrubResult{}
+	assigned, err := s.getAssignment(ctx)
+	if err != nil {
+		return nil, err
+	}
+	generation, result, unchecked := assigned.generation, &ScrubResult{}, assigned.err
 	for shard := range generation.Shards() {
 		if _, isReplica := shard.GetReplica(s.Self.Node); !isReplica || shard.Seal == nil {
 			continue
@@ -92,26 +91,36 @@ func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, 
 		result.CheckedCopies++
 		result.CheckedBytes += byteCount
 	}
-	for group, part := range s.getAssignedParts(generation) {
-		if err := s.checkPart(part); err != nil {
-			if current, _ := s.Catalog.Current().Groups[group].FindPart(part.ID); current != nil {
-				s.ReportError(part.ID, failure.Errorf(failure.Corrupt, "scrub: %w", err))
-				result.Damaged = append(result.Damaged, DamagedCopy{Group: group, Part: part.ID, Cause: err.Error()})
-			}
+	for held := range assigned.getCopies(roleMember) {
+		damage, err := s.checkCopy(ctx, held)
+		if damage != nil {
+			s.ReportError(held.id, failure.Errorf(failure.Corrupt, "scrub: %w", damage))
+			result.Damaged = append(result.Damaged, DamagedCopy{Group: held.group, Part: held.id, Cause: damage.Error()})
 		}
+		unchecked = cmp.Or(unchecked, err)
 		result.CheckedCopies++
-		result.CheckedBytes += part.Info.FileSize
-		if !pace(ctx, part.Info.FileSize+scrubOpenCost, bytesPerSecond) {
+		result.CheckedBytes += held.fileSize
+		if !pace(ctx, held.fileSize+scrubOpenCost, bytesPerSecond) {
 			break
 		}
 	}
-	return result, ctx.Err()
+	return result, cmp.Or(ctx.Err(), unchecked)
 }
 
-func (s *Store) checkPart(part *catalog.Part) error {
-	file, err := s.openFile(part.ID)
-	if err != nil {
-		return err
+// checkCopy returns the damage of a copy whose part still serves, or err if the part's page is unreadable.
+func (s *Store) checkCopy(ctx context.Context, held heldCopy) (damage, err error) {
+	part, err := s.FindPart(ctx, s.Catalog.Current(), held.group, held.id)
+	if part == nil {
+		return nil, err
 	}
-	return errors.Join(segment.CheckHashes(file, part.Info), file.Close())
+	file, damage := s.openFile(part.ID)
+	if damage == nil {
+		damage = errors.Join(checkHashes(file, part.Info), file.Close())
+	}
+	if damage != nil {
+		if part, err = s.FindPart(ctx, s.Catalog.Current(), held.group, held.id); part == nil {
+			return nil, err
+		}
+	}
+	return damage, nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -39,6 +40,7 @@ const (
 type Catalog interface {
 	Current() *catalog.Generation
 	Watch() (*catalog.Generation, <-chan struct{})
+	ReadLatest(context.Context) (*catalog.Generation, error)
 	Propose(context.Context, catalog.Edit) (*catalog.Generation, error)
 }
 
@@ -62,6 +64,10 @@ type Store struct {
 	mutex   sync.Mutex
 	files   map[catalog.PartID]*partFile
 	handles *simplelru.LRU[catalog.PartID, *Handle]
+
+	// listings holds this node's share of each page. listingLock guards it, and is held during calls to other nodes.
+	listings    map[catalog.PartID]*pageListing
+	listingLock *semaphore.Weighted
 
 	status         atomic.Pointer[Status]
 	writeFailedAt  atomic.Pointer[time.Time]
@@ -87,7 +93,7 @@ type Status struct {
 func Open(config Config) (*Store, error) {
 	metrics := promauto.With(config.Registerer)
 	store := &Store{
-		Config: config, files: map[catalog.PartID]*partFile{},
+		Config: config, files: map[catalog.PartID]*partFile{}, listingLock: semaphore.NewWeighted(1),
 		restoredCopies: metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_restored_parts_total", Help: "Part copies restored from other nodes."}),
 		damagedCopies:  metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_damaged_parts_total", Help: "Local part copies found missing or corrupt."}),
 	}
@@ -119,10 +125,10 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.reconcileJournals(ctx) })
-	loops.Go(func() { repeatPaced(ctx, s.deleteDeadParts) })
-	loops.Go(func() { repeatPaced(ctx, s.restoreCopies) })
+	loops.Go(func() { s.repeatPaced(ctx, 1, s.deleteDeadParts) })
+	loops.Go(func() { s.repeatPaced(ctx, 1, s.restoreCopies) })
 	loops.Go(func() { s.scrubContinuously(ctx) })
-	loops.Go(func() { s.watchRemovedFiles(ctx) })
+	loops.Go(func() { s.repeatPaced(ctx, directoryListingIntervals, s.findRemovedFiles) })
 	loops.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -166,7 +172,7 @@ func (s *Store) writePart(id catalog.PartID, content []byte) error {
 
 // ReportError schedules the repair of a local part if err shows that it is missing or corrupt.
 func (s *Store) ReportError(id catalog.PartID, err error) {
-	if code := failure.GetCode(err); code != failure.Corrupt && code != failure.Missing {
+	if !isDamage(err) {
 		return
 	}
 	s.mutex.Lock()
@@ -183,12 +189,28 @@ func (s *Store) ReportError(id catalog.PartID, err error) {
 	}
 }
 
+func isDamage(err error) bool {
+	code := failure.GetCode(err)
+	return code == failure.Corrupt || code == failure.Missing
+}
+
+func (s *Store) readFile(id catalog.PartID) ([]byte, error) {
+	content, err := vfs.ReadFile(s.FS, getPartPath(id))
+	err = s.convertNotExist(id, err)
+	s.ReportError(id, err)
+	return content, err
+}
+
 func (s *Store) openFile(id catalog.PartID) (vfs.File, error) {
 	file, err := s.FS.Open(getPartPath(id))
+	return file, s.convertNotExist(id, err)
+}
+
+func (s *Store) convertNotExist(id catalog.PartID, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
+		return failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
 	}
-	return file, err
+	return err
 }
 
 func getPartPath(id catalog.PartID) string { return path.Join(partDirectory, id.String()+".part") }

@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"slices"
+	"io"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -14,7 +13,6 @@ import (
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
-	"github.com/tovana/tollway/internal/vfs"
 )
 
 var (
@@ -48,21 +46,18 @@ func (s *Store) registerHandlers() {
 		return &struct{}{}, s.writePart(request.ID, request.Content)
 	})
 	getMethod.Handle(s.Endpoint, func(_ context.Context, id *catalog.PartID) (*rpc.Bytes, error) {
-		content, err := vfs.ReadFile(s.FS, getPartPath(*id))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
-			s.ReportError(*id, err)
-		}
+		content, err := s.readFile(*id)
 		return &rpc.Bytes{Data: content}, err
 	})
+	selectMethod.Handle(s.Endpoint, s.handleSelect)
 	scrubMethod.Handle(s.Endpoint, func(ctx context.Context, _ *struct{}) (*ScrubResult, error) {
 		return s.scrub(ctx, verifyBytesPerSecond)
 	})
 }
 
 func (s *Store) checkNewPart(ctx context.Context, request *PutRequest) error {
-	if !request.IsVerifier {
-		return segment.CheckHashes(bytes.NewReader(request.Content), request.Info)
+	if !request.IsVerifier || request.Info.IsPage() {
+		return checkHashes(bytes.NewReader(request.Content), request.Info)
 	}
 	task, err := s.Pool.Start(ctx, schedule.Build)
 	if err != nil {
@@ -75,33 +70,55 @@ func (s *Store) checkNewPart(ctx context.Context, request *PutRequest) error {
 // ReadPart returns an intact copy of a part from any node that holds one. If every node answered and none has one,
 // the error is Missing, and the content, if not nil, is a copy whose rows are intact but whose metadata is not.
 func (s *Store) ReadPart(ctx context.Context, generation *catalog.Generation, part *catalog.Part) (content []byte, err error) {
+	err = s.askHolders(generation, part, func(address string) error {
+		received, err := getMethod.Call(ctx, s.Endpoint, address, &part.ID)
+		if err != nil {
+			return err
+		}
+		if err = checkHashes(bytes.NewReader(received.Data), part.Info); err == nil || (content == nil && hasIntactRows(received.Data, part.Info)) {
+			content = received.Data
+		}
+		return err
+	})
+	return content, err
+}
+
+// askHolders calls ask with each holder of a part until one succeeds. The error is Missing if every node answered
+// that its copy is missing or corrupt.
+func (s *Store) askHolders(generation *catalog.Generation, part *catalog.Part, ask func(address string) error) error {
 	var causes error
 	code := failure.Missing
 	for _, node := range generation.RankReplicas(generation.Copysets[part.Copyset].GetHolders(), s.Self.Node) {
-		received, err := getMethod.Call(ctx, s.Endpoint, getPeerAddress(generation, node), &part.ID)
+		err := ask(getPeerAddress(generation, node))
 		if err == nil {
-			if err = segment.CheckHashes(bytes.NewReader(received.Data), part.Info); err == nil {
-				return received.Data, nil
-			}
-			if content == nil && hasIntactRows(received.Data, part.Info) {
-				content = received.Data
-			}
-		} else if failure.GetCode(err) != failure.Missing && generation.GetNode(node).State != catalog.NodeRemoved {
+			return nil
+		}
+		if !isDamage(err) && generation.GetNode(node).State != catalog.NodeRemoved {
 			code = failure.Unavailable
 		}
 		causes = errors.Join(causes, fmt.Errorf("node %d: %w", node, err))
 	}
-	return content, failure.Errorf(code, "no intact copy of part %s: %w", part.ID, causes)
+	return failure.Errorf(code, "no intact copy of part %s: %w", part.ID, causes)
+}
+
+// checkHashes checks every byte of a part or page.
+func checkHashes(file io.ReaderAt, info catalog.PartInfo) error {
+	if !info.IsPage() {
+		return segment.CheckHashes(file, info)
+	}
+	content := make([]byte, info.FileSize+1) // The extra byte shows a file that is too long.
+	size, err := file.ReadAt(content, 0)
+	if err == nil || errors.Is(err, io.EOF) {
+		_, err = catalog.DecodePage(content[:size], info)
+	}
+	return err
 }
 
 // hasIntactRows reports whether a damaged file still yields every row.
 func hasIntactRows(content []byte, info catalog.PartInfo) bool {
+	if info.IsPage() {
+		return false
+	}
 	part, err := segment.OpenPart(bytes.NewReader(content), info, segment.NewCache(0))
 	return err == nil && segment.NewBuilder(segment.BuilderOptions{Emit: func([]byte, catalog.PartInfo) error { return nil }}).AddPart(part) == nil
-}
-
-// isHolder reports whether the node is a member or a former member of the part's copyset.
-func (s *Store) isHolder(generation *catalog.Generation, part *catalog.Part) bool {
-	copyset := generation.Copysets[part.Copyset]
-	return slices.Contains(copyset.Nodes, s.Self.Node) || slices.Contains(copyset.Leaving, s.Self.Node)
 }

@@ -67,8 +67,7 @@ func (v Verifier) verifyCopies(ctx context.Context, declareLost bool) (*client.V
 			}
 			if _, isKnown := isLost[name]; !isKnown {
 				if isLost[name] = v.isLost(ctx, damaged); isLost[name] && declareLost {
-					lost := &catalog.DeclareLost{Group: damaged.Group, Shard: damaged.Shard, Part: damaged.Part, Cause: "no good copy is left: " + damaged.Cause}
-					if _, err := v.Member.Propose(ctx, catalog.Edit{DeclareLost: lost}); err != nil {
+					if err := v.declareLost(ctx, damaged); err != nil {
 						return nil, err
 					}
 				}
@@ -82,6 +81,17 @@ func (v Verifier) verifyCopies(ctx context.Context, declareLost bool) (*client.V
 	return verification, nil
 }
 
+func (v Verifier) declareLost(ctx context.Context, damaged store.DamagedCopy) error {
+	if damaged.Shard == 0 {
+		if _, err := v.Store.MakeResident(ctx, damaged.Group, damaged.Part); err != nil {
+			return err
+		}
+	}
+	lost := &catalog.DeclareLost{Group: damaged.Group, Shard: damaged.Shard, Part: damaged.Part, Cause: "no good copy is left: " + damaged.Cause}
+	_, err := v.Member.Propose(ctx, catalog.Edit{DeclareLost: lost})
+	return err
+}
+
 // isLost tries to read a source from all its holders. One that does not answer can still have a good copy.
 func (v Verifier) isLost(ctx context.Context, damaged store.DamagedCopy) bool {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
@@ -90,7 +100,7 @@ func (v Verifier) isLost(ctx context.Context, damaged store.DamagedCopy) bool {
 	var err error
 	if shard := generation.GetShard(damaged.Group, damaged.Shard); shard != nil && shard.Seal != nil {
 		err = v.Journals.ReadShard(ctx, shard, 0, shard.Seal.Length, func(uint32, []byte) error { return nil })
-	} else if part, _ := generation.Groups[damaged.Group].FindPart(damaged.Part); part != nil {
+	} else if part, _ := v.Store.FindPart(ctx, generation, damaged.Group, damaged.Part); part != nil {
 		var content []byte
 		if content, err = v.Store.ReadPart(ctx, generation, part); content != nil {
 			return false

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// MaxPageParts bounds the parts of one page, and so its size.
+	MaxPageParts = 4096
+	// pageHeader is the magic and the format version.
+	pageHeader     = "TWCP\x01\x00\x00\x00"
+	pageRecordSize = 12 * 8
+)
+
+// PageInfo describes the parts that a page lists. A page is a file that takes the position of these parts in their
+// Segment, so that a generation does not hold them. It is stored like a part, and its PartInfo covers all of them.
+type PageInfo struct {
+	PartCount int
+	PartBytes int64
+	// MinBuild is the oldest build of a part. Every part is older than the page itself.
+	MinBuild BuildID
+}
+
+// IsPage reports whether the file is a page.
+func (i *PartInfo) IsPage() bool { return i.Page.PartCount > 0 }
+
+// GetPartCount returns the number of parts that the file stands for.
+func (i *PartInfo) GetPartCount() int { return max(1, i.Page.PartCount) }
+
+// GetPartBytes returns the size of the parts that the file stands for.
+func (i *PartInfo) GetPartBytes() int64 {
+	if i.IsPage() {
+		return i.Page.PartBytes
+	}
+	return i.FileSize
+}
+
+// MayList reports whether p is a page whose range of builds includes the part.
+func (p *Part) MayList(id PartID) bool {
+	return p.Info.IsPage() && p.Info.Page.MinBuild <= id.Build && id.Build < p.ID.Build
+}
+
+// describePage returns the info of the page that replaces entries, which can be parts and pages.
+func describePage(entries []*Part, contentHash uint64) PartInfo {
+	info := PartInfo{ContentHash: contentHash, MinShard: entries[0].Info.MinShard, Page: PageInfo{MinBuild: entries[0].ID.Build}}
+	for _, entry := range entries {
+		info.Summary.Add(entry.Info.Summary)
+		info.MinShard, info.MaxShard = min(info.MinShard, entry.Info.MinShard), max(info.MaxShard, entry.Info.MaxShard)
+		info.DecodedSize += entry.Info.DecodedSize
+		info.Page.PartCount += entry.Info.GetPartCount()
+		info.Page.PartBytes += entry.Info.GetPartBytes()
+		info.Page.MinBuild = min(info.Page.MinBuild, entry.ID.Build)
+		if entry.Info.IsPage() {
+			info.Page.MinBuild = min(info.Page.MinBuild, entry.Info.Page.MinBuild)
+		}
+	}
+	info.FileSize = int64(len(pageHeader) + info.Page.PartCount*pageRecordSize)
+	return info
+}
+
+// EncodePage returns the page that lists parts. There must be at least one, and none can be a page.
+func EncodePage(parts []*Part) ([]byte, PartInfo) {
+	content := append(make([]byte, 0, len(pageHeader)+len(parts)*pageRecordSize), pageHeader...)
+	for _, part := range parts {
+		info, summary := &part.Info, &part.Info.Summary
+		for _, word := range [...]uint64{
+			uint64(part.ID.Build), uint64(part.ID.Index) | uint64(part.Copyset)<<32,
+			summary.RowCount, summary.Digest, uint64(summary.MinTime), uint64(summary.MaxTime),
+			uint64(info.MinShard), uint64(info.MaxShard), uint64(info.FileSize), info.DecodedSize, info.ContentHash, info.MetadataHash,
+		} {
+			content = binary.LittleEndian.AppendUint64(content, word)
+		}
+	}
+	return content, describePage(parts, xxh3.Hash(content))
+}
+
+// DecodePage returns the parts of a page, or a Corrupt error unless content is exactly the page that info describes.
+func DecodePage(content []byte, info PartInfo) ([]*Part, error) {
+	records, hasHeader := bytes.CutPrefix(content, []byte(pageHeader))
+	if hash := xxh3.Hash(content); hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%pageRecordSize != 0 {
+		return nil, failure.Errorf(failure.Corrupt, "page has %d bytes with hash %016x, expected %d bytes of version 1 with hash %016x",
+			len(content), hash, info.FileSize, info.ContentHash)
+	}
+	values := make([]Part, len(records)/pageRecordSize)
+	parts := make([]*Part, len(values))
+	for index := range values {
+		record := (*[pageRecordSize]byte)(records[index*pageRecordSize:])
+		getWord := func(wordIndex int) uint64 { return binary.LittleEndian.Uint64(record[8*wordIndex:]) }
+		values[index] = Part{PartID{BuildID(getWord(0)), uint32(getWord(1))}, CopysetID(getWord(1) >> 32), PartInfo{
+			Summary:  row.Summary{RowCount: getWord(2), Digest: getWord(3), MinTime: int64(getWord(4)), MaxTime: int64(getWord(5))},
+			MinShard: row.ShardID(getWord(6)), MaxShard: row.ShardID(getWord(7)),
+			FileSize: int64(getWord(8)), DecodedSize: getWord(9), ContentHash: getWord(10), MetadataHash: getWord(11),
+		}}
+		parts[index] = &values[index]
+	}
+	if actual := describePage(parts, info.ContentHash); actual != info {
+		return nil, failure.Errorf(failure.Corrupt, "parts of a page add up to %+v, expected %+v", actual, info)
+	}
+	return parts, nil
+}
+
+// ExpandPage replaces a page with its parts, so that an edit can name one of them.
+type ExpandPage struct {
+	Group   row.GroupID
+	Page    PartID
+	Content []byte
+}
+
+func (e *ExpandPage) applyTo(g *Generation) error {
+	group, err := g.copyGroup(e.Group)
+	if err != nil {
+		return err
+	}
+	page, segment := group.FindPart(e.Page)
+	if page == nil {
+		return newConflict("page %s serves no window of group %d", e.Page, e.Group)
+	}
+	parts, err := DecodePage(e.Content, page.Info)
+	if err != nil {
+		return newConflict("content of page %s: %w", e.Page, err)
+	}
+	segment = g.retireParts(e.Group, group, slices.Index(group.Segments, segment), func(part *Part) bool { return part == page })
+	segment.setParts(slices.Concat(segment.Parts, parts))
+	return nil
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+// selectTimeout bounds the wait for one holder of a page, and for the catalog leader.
+const selectTimeout = 5 * time.Second
+
+var selectMethod = rpc.Method[selectRequest, []*catalog.Part]{Name: "store.select", Class: rpc.ClassBulk}
+
+// selectRequest asks a holder of Page for its parts that are in one of Copysets or have the ID Part.
+type selectRequest struct {
+	Page     *catalog.Part
+	Copysets []catalog.CopysetID
+	Part     catalog.PartID
+}
+
+// pageError reports that no holder could read a page.
+type pageError struct {
+	group row.GroupID
+	page  catalog.PartID
+	error
+}
+
+func (e *pageError) Unwrap() error { return e.error }
+
+// ReadLocalPage returns the content and the parts of this node's copy of a page.
+func (s *Store) ReadLocalPage(id catalog.PartID, info catalog.PartInfo) (content []byte, parts []*catalog.Part, err error) {
+	if content, err = s.readFile(id); err == nil {
+		parts, err = catalog.DecodePage(content, info)
+		s.ReportError(id, err)
+	}
+	return content, parts, err
+}
+
+func (s *Store) handleSelect(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
+	_, parts, err := s.ReadLocalPage(request.Page.ID, request.Page.Info)
+	return new(slices.DeleteFunc(parts, func(part *catalog.Part) bool {
+		return part.ID != request.Part && !slices.Contains(request.Copysets, part.Copyset)
+	})), err
+}
+
+func (s *Store) selectParts(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) ([]*catalog.Part, error) {
+	var parts *[]*catalog.Part
+	if err := s.askHolders(generation, request.Page, func(address string) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, selectTimeout)
+		defer cancel()
+		parts, err = selectMethod.Call(ctx, s.Endpoint, address, request)
+		return err
+	}); err != nil {
+		return nil, &pageError{group, request.Page.ID, err}
+	}
+	return *parts, nil
+}
+
+// ignoreLostPage returns nil for the error of a page that has no good copy, since waiting cannot bring it back. A
+// page that is missing because the catalog has replaced it is not lost, and its parts still need attention.
+func (s *Store) ignoreLostPage(ctx context.Context, err error) error {
+	unread, ok := errors.AsType[*pageError](err)
+	if !ok || failure.GetCode(err) != failure.Missing {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, selectTimeout)
+	defer cancel()
+	if latest, readErr := s.Catalog.ReadLatest(ctx); readErr == nil {
+		if page, _ := latest.Groups[unread.group].FindPart(unread.page); page != nil {
+			return nil
+		}
+	}
+	return failure.Errorf(failure.Unavailable, "page %s can have been replaced: %w", unread.page, err)
+}
+
+// ExpandPages returns entries with each page replaced by its parts.
+func (s *Store) ExpandPages(ctx context.Context, generation *catalog.Generation, entries []*catalog.Part) (parts []*catalog.Part, err error) {
+	for _, entry := range entries {
+		if !entry.Info.IsPage() {
+			parts = append(parts, entry)
+			continue
+		}
+		content, err := s.ReadPart(ctx, generation, entry)
+		if err != nil {
+			return nil, err
+		}
+		listed, err := catalog.DecodePage(content, entry.Info)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, listed...)
+	}
+	return parts, nil
+}
+
+// FindPart returns a serving part or page, also from inside a page. Both results are nil if there is none.
+func (s *Store) FindPart(ctx context.Context, generation *catalog.Generation, group row.GroupID, id catalog.PartID) (*catalog.Part, error) {
+	part, _, err := s.locatePart(ctx, generation, group, id)
+	return part, err
+}
+
+// locatePart also returns the page that lists the part, if one does.
+func (s *Store) locatePart(ctx context.Context, generation *catalog.Generation, group row.GroupID, id catalog.PartID) (part, page *catalog.Part, err error) {
+	if part, _ := generation.Groups[group].FindPart(id); part != nil {
+		return part, nil, nil
+	}
+	for _, segment := range generation.Groups[group].Segments {
+		for _, page := range segment.Parts {
+			if !page.MayList(id) {
+				continue
+			}
+			parts, pageErr := s.selectParts(ctx, generation, group, &selectRequest{Page: page, Part: id})
+			if len(parts) > 0 {
+				return parts[0], page, nil
+			}
+			err = cmp.Or(err, s.ignoreLostPage(ctx, pageErr))
+		}
+	}
+	return nil, nil, err
+}
+
+// MakeResident expands the page that lists a part, if one does, and returns the resulting generation.
+func (s *Store) MakeResident(ctx context.Context, group row.GroupID, id catalog.PartID) (*catalog.Generation, error) {
+	generation := s.Catalog.Current()
+	_, page, err := s.locatePart(ctx, generation, group, id)
+	if page == nil {
+		return generation, err
+	}
+	content, err := s.ReadPart(ctx, generation, page)
+	if err != nil {
+		return nil, err
+	}
+	return s.Catalog.Propose(ctx, catalog.Edit{ExpandPage: &catalog.ExpandPage{Group: group, Page: page.ID, Content: content}})
+}
