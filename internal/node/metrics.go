@@ -55,6 +55,16 @@ func (n *node) registerMetrics(files *store.Store) {
 	addGauge("missing_copies", "Copies assigned to this node that are absent or damaged.", func(*catalog.Generation) int64 {
 		return int64(files.GetStatus().MissingCopies)
 	})
+	addGauge("disk_free_bytes", "Free bytes on the disk of the data directory; 0 if unknown.", func(*catalog.Generation) int64 {
+		freeBytes, _ := n.FS.GetFreeBytes()
+		return freeBytes
+	})
+	addGauge("disk_failing", "1 while writes to this node's disk fail.", func(*catalog.Generation) int64 {
+		if files.IsDiskFailing() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("catalog_generation", "Newest generation known to this node.", func(g *catalog.Generation) int64 { return int64(g.Number) })
 	addGauge("oldest_pin_lag", "Generations between this node's oldest pin and its newest generation.", func(g *catalog.Generation) int64 {
 		oldest, _ := n.member.Pins.GetOldest()
@@ -63,6 +73,7 @@ func (n *node) registerMetrics(files *store.Store) {
 	addGauge("build_backlog", "Closed windows in the cluster that are not published yet.", func(g *catalog.Generation) int64 {
 		return sumOver(g.Groups, func(group *catalog.Group) int { return max(0, len(group.Journals)-1) })
 	})
+	addGauge("groups", "Groups in the cluster.", func(g *catalog.Generation) int64 { return int64(len(g.Groups)) })
 	addGauge("gaps", "Recorded gaps in the cluster.", func(g *catalog.Generation) int64 {
 		return sumOver(g.Groups, func(group *catalog.Group) int { return len(group.Gaps) })
 	})

@@ -1,0 +1,64 @@
+# Prometheus alert rules. docs/runbook.md has a section for each.
+groups:
+  - name: tollway
+    rules:
+      - alert: TollwayNodeUnreachable
+        expr: up{job="tollway"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Prometheus cannot scrape the node."}
+      - alert: TollwayNodesDown
+        expr: max(tollway_nodes_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The catalog considers at least one node down."}
+      - alert: TollwayNoCatalogLeader
+        expr: max(tollway_consensus_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The catalog has no leader, so new queries fail."}
+      - alert: TollwayAppendsFailing
+        expr: sum(rate(tollway_intake_failed_requests_total[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Appends cannot be committed."}
+      - alert: TollwayAppendsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tollway_intake_append_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of appends is above 50 ms."}
+      - alert: TollwayQueriesFailing
+        expr: |
+          sum(rate(tollway_http_request_duration_seconds_count{route="POST /api/v1/query", status=~"429|503"}[5m]))
+            > 0.05 * sum(rate(tollway_http_request_duration_seconds_count{route="POST /api/v1/query"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than 5% of pages are refused or unavailable."}
+      - alert: TollwayGap
+        expr: max(tollway_gaps) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The catalog has recorded rows that may be lost."}
+      - alert: TollwayCopiesMissing
+        expr: tollway_missing_copies > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The node has copies that it has not restored."}
+      - alert: TollwayBuildBacklog
+        expr: max(tollway_build_backlog) > 2 * max(tollway_groups)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Sealed journals are not published fast enough."}
+      - alert: TollwayDiskFailing
+        expr: tollway_disk_failing == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Writes to the disk of the node fail."}
+      - alert: TollwayDiskFilling
+        expr: tollway_disk_free_bytes < 2^30 or predict_linear(tollway_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of the node has under 1 GiB free, or is full within 6 hours."}
+      - alert: TollwayCertificateExpiring
+        expr: tollway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of the node expires within 14 days."}

@@ -1,0 +1,43 @@
+# promtool test rules alerts_test.yaml
+# The first hour is healthy, with a rolling restart at minute 31. Everything fails in the second.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tollway"}', values: 1x30 0 0 1x27 0x60}
+      - {series: 'tollway_nodes_down', values: 0x30 1 1 0x27 1x60}
+      - {series: 'tollway_consensus_is_leader{instance="a"}', values: 1x30 0x90}
+      - {series: 'tollway_consensus_is_leader{instance="b"}', values: 0x31 1x28 0x60}
+      - {series: 'tollway_intake_failed_requests_total', values: 0x30 1x29 2+1x60}
+      - {series: 'tollway_intake_append_seconds_bucket{le="0.05"}', values: 0+999x59 59000+900x60}
+      - {series: 'tollway_intake_append_seconds_bucket{le="0.1"}', values: 0+1000x120}
+      - {series: 'tollway_intake_append_seconds_bucket{le="+Inf"}', values: 0+1000x120}
+      - {series: 'tollway_http_request_duration_seconds_count{route="POST /api/v1/query", status="200"}', values: 0+100x120}
+      - {series: 'tollway_http_request_duration_seconds_count{route="POST /api/v1/query", status="503"}', values: 0+1x59 70+10x60}
+      - {series: 'tollway_gaps', values: 0x59 1x60}
+      - {series: 'tollway_missing_copies', values: 0x30 9x10 0x18 1x60}
+      - {series: 'tollway_groups', values: 24x120}
+      - {series: 'tollway_build_backlog', values: 24x59 49x60}
+      - {series: 'tollway_disk_failing', values: 0x30 1 0x28 1x60}
+      - {series: 'tollway_disk_free_bytes{instance="filling"}', values: 100000000000x59 100000000000-1000000000x60}
+      - {series: 'tollway_disk_free_bytes{instance="low"}', values: 2000000000x59 1000000000x60}
+      - {series: 'tollway_certificate_expiry_timestamp_seconds', values: 1213200x120}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[59m])
+        eval_time: 59m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 115m
+        exp_samples:
+          - {labels: '{alertname="TollwayNodeUnreachable"}', value: 1}
+          - {labels: '{alertname="TollwayNodesDown"}', value: 1}
+          - {labels: '{alertname="TollwayNoCatalogLeader"}', value: 1}
+          - {labels: '{alertname="TollwayAppendsFailing"}', value: 1}
+          - {labels: '{alertname="TollwayAppendsSlow"}', value: 1}
+          - {labels: '{alertname="TollwayQueriesFailing"}', value: 1}
+          - {labels: '{alertname="TollwayGap"}', value: 1}
+          - {labels: '{alertname="TollwayCopiesMissing"}', value: 1}
+          - {labels: '{alertname="TollwayBuildBacklog"}', value: 1}
+          - {labels: '{alertname="TollwayDiskFailing"}', value: 1}
+          - {labels: '{alertname="TollwayDiskFilling"}', value: 2}
+          - {labels: '{alertname="TollwayCertificateExpiring"}', value: 1}

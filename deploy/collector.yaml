@@ -1,0 +1,40 @@
+# OpenTelemetry Collector (contrib distribution): local OTLP in, a secured Tollway cluster out.
+receivers:
+  otlp:
+    protocols:
+      grpc: {endpoint: "${env:COLLECTOR_GRPC_ADDRESS:-127.0.0.1:4317}"}
+      http: {endpoint: "${env:COLLECTOR_HTTP_ADDRESS:-127.0.0.1:4318}"}
+
+processors:
+  memory_limiter: {check_interval: 1s, limit_mib: 512}
+
+extensions:
+  bearertokenauth:
+    filename: ${env:TOLLWAY_TOKEN_FILE} # write.token
+  file_storage:
+    directory: ${env:COLLECTOR_QUEUE_DIR:-/var/lib/otelcol/tollway}
+    create_directory: true
+
+exporters:
+  otlp_grpc:
+    endpoint: ${env:TOLLWAY_GRPC_ADDRESS:-localhost:7401}
+    compression: zstd
+    tls:
+      ca_file: ${env:TOLLWAY_CA_FILE}
+    auth: {authenticator: bearertokenauth}
+    # The defaults drop a batch after 5 minutes of retries, and the queue at a restart.
+    retry_on_failure: {initial_interval: 500ms, max_interval: 10s, max_elapsed_time: 0}
+    sending_queue:
+      storage: file_storage
+      queue_size: 100000
+      batch: {sizer: bytes, flush_timeout: 200ms, min_size: 262144, max_size: 8388608}
+
+service:
+  extensions: [bearertokenauth, file_storage]
+  pipelines:
+    logs: &pipeline
+      receivers: [otlp]
+      processors: [memory_limiter]
+      exporters: [otlp_grpc]
+    metrics: *pipeline
+    traces: *pipeline

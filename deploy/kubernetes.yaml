@@ -1,0 +1,124 @@
+# Five nodes. docs/operations.md has the commands that create the Secret tollway.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tollway # for clients: only ready nodes
+spec:
+  selector: {app.kubernetes.io/name: tollway}
+  ports:
+    - {name: https, port: 7400}
+    - {name: grpc, port: 7401}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: tollway-peers
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true # Nodes must find each other before any is ready.
+  selector: {app.kubernetes.io/name: tollway}
+  ports:
+    - {name: peer, port: 7402}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: tollway
+data:
+  tollway.yaml: |
+    data-dir: /data
+    secrets-dir: /secrets
+    bind: 0.0.0.0
+    memory-mib: 3072
+    retention: 336h
+    seeds:
+      - tollway-0.tollway-peers:7402
+      - tollway-1.tollway-peers:7402
+      - tollway-2.tollway-peers:7402
+      - tollway-3.tollway-peers:7402
+      - tollway-4.tollway-peers:7402
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tollway
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tollway}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tollway
+spec:
+  serviceName: tollway-peers
+  replicas: 5
+  podManagementPolicy: Parallel # No node is ready before the catalog has a quorum.
+  minReadySeconds: 30 # DNS caches must drop a restarted pod's old address before the next pod stops.
+  selector:
+    matchLabels: {app.kubernetes.io/name: tollway}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tollway}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: tollway}
+      containers:
+        - name: tollway
+          image: tollway:1
+          args:
+            - serve
+            - --config=/config/tollway.yaml
+            - --http=$(POD_NAME).tollway-peers:7400
+            - --peer=$(POD_NAME).tollway-peers:7402
+            - --failure-domain=$(NODE_NAME)
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          ports:
+            - {name: https, containerPort: 7400}
+            - {name: grpc, containerPort: 7401}
+            - {name: peer, containerPort: 7402}
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: https, path: /readyz}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {scheme: HTTPS, port: https, path: /healthz}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          lifecycle:
+            preStop:
+              sleep: {seconds: 5} # The Service drops the pod before its listeners close.
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {cpu: "4", memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: config, mountPath: /config}
+            - {name: secrets, mountPath: /secrets}
+      volumes:
+        - {name: config, configMap: {name: tollway}}
+        - {name: secrets, secret: {secretName: tollway, defaultMode: 0440}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

@@ -1,0 +1,17 @@
+# /etc/tollway/tollway.yaml on machine a. Each key is a flag of `tollway serve`.
+data-dir: /var/lib/tollway
+secrets-dir: /etc/tollway/secrets
+memory-mib: 4096
+retention: 336h
+seeds:
+  - a.tollway.example:7402
+  - b.tollway.example:7402
+  - c.tollway.example:7402
+  - d.tollway.example:7402
+  - e.tollway.example:7402
+bind: 0.0.0.0
+
+# These differ between machines.
+http: a.tollway.example:7400
+peer: a.tollway.example:7402
+failure-domain: rack-1
