@@ -155,7 +155,7 @@ func TestAuthorize(t *testing.T) {
 		"Bearer " + secrets.readFile(t, "write.token"):                              failure.Forbidden,
 		"Basic " + base64.StdEncoding.EncodeToString([]byte(extraToken+":")):        failure.Unauthenticated,
 		"Bearer " + extraToken[1:]:                                                  failure.Unauthenticated,
-		"Bearer ":                                                                   failure.Unauthenticated,
+		"Bearer":                                                                    failure.Unauthenticated,
 		extraToken:                                                                  failure.Unauthenticated,
 	} {
 		if err := secrets.Authorize(authorization, RoleRead); failure.GetCode(err) != expected {
