@@ -27,7 +27,7 @@ func checkPruning(t *testing.T, query string, predicate *Predicate, value row.Va
 	if !canMatch || slices.ContainsFunc(required, func(token uint64) bool { return !slices.Contains(tokens, token) }) {
 		t.Fatalf("query %s matches %s, but its tokens exclude it (canMatch = %t)", query, text, canMatch)
 	}
-	if fragment := predicate.GetRequiredFragment(); len(fragment) > 0 && value.Kind == row.KindString && FindCandidate(value.Data, fragment) < 0 {
+	if fragment := predicate.GetRequiredFragment(); len(fragment) > 0 && value.Kind == row.KindString && FindFragment(value.Data, fragment) < 0 {
 		t.Fatalf("query %s matches %s, which lacks the fragment %q", query, text, fragment)
 	}
 	if value.Kind == row.KindString && !bytes.Contains(value.Data, predicate.GetRequiredLiteral()) {

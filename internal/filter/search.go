@@ -46,14 +46,20 @@ func (p *Predicate) GetRequiredFragment() []byte {
 	return p.GetRequiredLiteral()
 }
 
-// FindCandidate returns an offset of text before which fragment does not occur, ignoring ASCII case, or -1 if it does
+// FindFragment returns an offset of text before which fragment does not occur, ignoring ASCII case, or -1 if it does
 // not occur at all. fragment must not be empty.
-func FindCandidate(text, fragment []byte) int { return findCandidate(text, fragment, 0) }
+func FindFragment(text, fragment []byte) int {
+	start := findCandidate(text, fragment, 0)
+	for attempt := 0; attempt < maxFalseCandidates && start >= 0 && !bytes.EqualFold(text[start:][:len(fragment)], fragment); attempt++ {
+		start = findCandidate(text, fragment, start+1)
+	}
+	return start
+}
 
 func (s *search) Matches(value row.Value) bool {
 	switch value.Kind {
 	case row.KindString, row.KindBytes:
-		return (s.asciiFragment == nil || FindCandidate(value.Data, s.asciiFragment) >= 0) && s.matcher.matchesText(value.Data)
+		return (s.asciiFragment == nil || findCandidate(value.Data, s.asciiFragment, 0) >= 0) && s.matcher.matchesText(value.Data)
 	case row.KindArray, row.KindMap:
 		return matchesAnyElement(s, value)
 	case row.KindID:
@@ -86,7 +92,7 @@ func (s *search) getScalarTokens(kind row.Kind) ([]uint64, bool) {
 // substring matches text that contains it.
 type substring []byte
 
-// maxFalseCandidates is where substring.matchesText changes to bytes.Contains, whose worst case is linear.
+// maxFalseCandidates bounds the comparisons at candidates, which keeps the worst case of a search linear.
 const maxFalseCandidates = 8
 
 // matchesText avoids bytes.Contains, which stops at every occurrence of the first byte and is slow on prose.

@@ -16,8 +16,6 @@ type block struct {
 	originCodes []uint16
 	extents     []extent
 	decoded     []atomic.Pointer[column.Column]
-	// sparseRows holds, by row index, the rows of the first fetch if that needed few.
-	sparseRows atomic.Pointer[map[int]codedRow]
 }
 
 // readColumnExtents reads the column directory that starts the header of the block f. It returns nil and sets

@@ -125,8 +125,7 @@ func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) erro
 		return -1, nil
 	}
 	runIndex := len(p.runs)
-	return visitRows(keys, visit, func(keyIndex int) (reader *partReader, rowIndex int, err error) {
-		key := keys[keyIndex]
+	return visitRows(keys, visit, func(key row.Key) (reader *partReader, rowIndex int, err error) {
 		// The run of the previous key usually has this one too.
 		if runIndex < len(p.runs) {
 			if rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {

@@ -70,7 +70,7 @@ func (b *metadataBuilder) addColumn(f field, values *column.Column) {
 		}
 		return
 	}
-	var buffer [binary.MaxVarintLen64]byte
+	var buffer []byte
 	for entryIndex := range uint32(values.EntryCount) {
 		if b.tokens = filter.AppendTokens(b.tokens, values.GetEntry(entryIndex, 0, &buffer)); len(b.tokens) >= tokenBatchSize {
 			b.flushTokens(hash)

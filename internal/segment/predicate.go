@@ -31,7 +31,7 @@ const literalSearchRatio = 4
 // predicateMatcher evaluates a predicate at most once per column entry and shared record.
 type predicateMatcher struct {
 	*filter.Predicate
-	buffer [binary.MaxVarintLen64]byte
+	buffer []byte
 
 	dictionary *dictionary
 	bindings   shapeBindings
@@ -191,7 +191,7 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 		}
 		c := columnMatcher{columnIndex: columnIndex}
 		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
-			if c.values, err = reader.loadSelection(columnIndex, column.Selection{Fragment: m.GetRequiredFragment()}); err != nil {
+			if c.values, err = reader.loadScannedColumn(columnIndex); err != nil {
 				return err
 			}
 			c.verdicts = make([]verdict, c.values.EntryCount)
@@ -226,17 +226,12 @@ func (m *predicateMatcher) searchColumns(reader *partReader, rowCount int) (canM
 	literal, fragment := m.GetRequiredLiteral(), m.GetRequiredFragment()
 	for index := range m.columns {
 		c := &m.columns[index]
-		if c.canMatch && !c.isSearched && len(fragment) > 0 && c.values.Kind == row.KindString && literalSearchRatio*m.rowCount >= len(c.verdicts) {
+		if c.canMatch && !c.isSearched && len(fragment) > 0 && c.values.Kind == row.KindString && literalSearchRatio*m.rowCount >= c.values.GetSearchCost() {
 			c.isSearched, c.canMatch = true, false
 			for entryIndex := range c.verdicts {
 				c.verdicts[entryIndex] = verdictFalse
 			}
-			markCandidate := func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true }
-			if len(fragment) > len(literal) {
-				c.values.FindEntries(func(text []byte) int { return filter.FindCandidate(text, fragment) }, markCandidate)
-			} else {
-				c.values.FindLiteral(literal, markCandidate)
-			}
+			c.values.FindCandidates(literal, fragment, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
 			reader.pacer.AddWork(c.values.GetMemorySize() / 4)
 		}
 		canMatch = canMatch || c.canMatch
@@ -255,7 +250,8 @@ func (m *predicateMatcher) matchesOrigin(reader *partReader, originCode uint16) 
 func (m *predicateMatcher) testOrigin(reader *partReader, originCode uint16) {
 	o := &m.dictionary.origins[originCode]
 	if m.Scope == filter.ScopeNode {
-		m.originVerdicts[originCode] = newVerdict(m.Matches(row.Value{Kind: row.KindInt, Data: binary.AppendVarint(m.buffer[:0], int64(o.node))}))
+		m.buffer = binary.AppendVarint(m.buffer[:0], int64(o.node))
+		m.originVerdicts[originCode] = newVerdict(m.Matches(row.Value{Kind: row.KindInt, Data: m.buffer}))
 		return
 	}
 	if shared := &m.dictionary.shared[o.sharedCode]; m.sharedVerdicts[o.sharedCode] == verdictUnknown {

@@ -49,7 +49,7 @@ func (r *partReader) getCacheKey(f *frame) cacheKey {
 
 func (r *partReader) decodeExtent(e extent, decode func(encoded []byte) bool) error {
 	r.bytesRead += int64(e.size)
-	r.pacer.AddWork(1000 + 6*int(e.size))
+	r.pacer.AddWork(2000 + 2*int(e.size))
 	return r.part.decodeExtent(e, decode)
 }
 
@@ -121,7 +121,7 @@ func (r *partReader) loadColumn(columnIndex int) (*column.Column, error) {
 		return values, nil
 	}
 	values = new(column.Column)
-	if err := r.decodeColumn(columnIndex, values, column.Selection{}); err != nil {
+	if err := r.decodeColumn(columnIndex, values); err != nil {
 		return nil, err
 	}
 	if r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
@@ -130,9 +130,9 @@ func (r *partReader) loadColumn(columnIndex int) (*column.Column, error) {
 	return values, nil
 }
 
-// loadSelection is loadColumn, except that a transient reader decodes only selection. Its result is then valid until
-// releaseColumns, which a change of block calls.
-func (r *partReader) loadSelection(columnIndex int, selection column.Selection) (*column.Column, error) {
+// loadScannedColumn is loadColumn, except that a transient reader decodes into pooled memory. Its result is then valid
+// until releaseColumns, which a change of block calls.
+func (r *partReader) loadScannedColumn(columnIndex int) (*column.Column, error) {
 	if !r.isTransient || r.block.decoded[columnIndex].Load() != nil {
 		return r.loadColumn(columnIndex)
 	}
@@ -142,12 +142,12 @@ func (r *partReader) loadSelection(columnIndex int, selection column.Selection) 
 		values = new(column.Column)
 	}
 	r.transientColumns = append(r.transientColumns, transientColumn{values, pool})
-	return values, r.decodeColumn(columnIndex, values, selection)
+	return values, r.decodeColumn(columnIndex, values)
 }
 
-func (r *partReader) decodeColumn(columnIndex int, values *column.Column, selection column.Selection) error {
+func (r *partReader) decodeColumn(columnIndex int, values *column.Column) error {
 	return r.decodeExtent(r.block.extents[columnIndex], func(encoded []byte) bool {
-		return values.DecodeSelection(encoded, r.getField(columnIndex).kind, int(r.block.columns[columnIndex].valueCount), selection)
+		return values.Decode(encoded, r.getField(columnIndex).kind, int(r.block.columns[columnIndex].valueCount))
 	})
 }
 

@@ -115,11 +115,11 @@ func (v *verifier) verifyBlock(blockIndex int) error {
 // decodeColumn decodes a column of the current block into reused memory, and adds it to the metadata.
 func (v *verifier) decodeColumn(columnIndex int) error {
 	if columnIndex == len(v.columns) {
-		v.columns = append(v.columns, &column.Column{KeepsWords: true, Pacer: &v.pacer})
+		v.columns = append(v.columns, new(column.Column))
 	}
 	b, f, values := v.reader.block, v.reader.getField(columnIndex), v.columns[columnIndex]
 	if err := v.reader.decodeExtent(b.extents[columnIndex], func(encoded []byte) bool {
-		return values.Decode(encoded, f.kind, int(b.columns[columnIndex].valueCount))
+		return values.Decode(encoded, f.kind, int(b.columns[columnIndex].valueCount)) && values.Expand(&v.pacer)
 	}); err != nil {
 		return err
 	}

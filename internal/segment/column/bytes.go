@@ -30,8 +30,11 @@ var zstdDecoder, _ = zstd.NewReader(nil,
 	zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxStreamSize+decodeMargin))
 
 // AppendBytes appends a stream that holds data, compressed if that saves at least a sixteenth.
-func (e *Encoder) AppendBytes(dst, data []byte) []byte {
-	if len(data) < minCompressedLength || e.compressZstd(data) != nil || len(e.compressed) > len(data)-len(data)/16 {
+func (e *Encoder) AppendBytes(dst, data []byte) []byte { return e.appendByteStream(dst, data, 0) }
+
+// appendByteStream is AppendBytes, except that compression must also save minSavedSize bytes.
+func (e *Encoder) appendByteStream(dst, data []byte, minSavedSize int) []byte {
+	if len(data) < minCompressedLength+minSavedSize || e.compressZstd(data) != nil || len(e.compressed) > len(data)-max(len(data)/16, minSavedSize) {
 		return appendRawBytes(dst, data)
 	}
 	return row.AppendBytes(binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))), e.compressed)
@@ -64,10 +67,11 @@ func (e *Encoder) compressZstd(data []byte) (err error) {
 // ReadByteStream reads a stream that AppendBytes wrote into a new slice.
 func (d *Decoder) ReadByteStream() []byte { return d.readByteStreamInto(nil) }
 
-// readByteStreamInto is ReadByteStream that reuses buffer if it is large enough.
+// readByteStreamInto is ReadByteStream that reuses buffer if it is large enough. The result has decodeMargin spare bytes.
 func (d *Decoder) readByteStreamInto(buffer []byte) []byte {
 	if d.ReadCount(codecZstd) == codecRaw {
-		return append(buffer[:0], d.ReadBytes()...)
+		stored := d.ReadBytes()
+		return append(resize(buffer, len(stored)+decodeMargin)[:0], stored...)
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
 	buffer = resize(buffer, size+decodeMargin)

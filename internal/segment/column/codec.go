@@ -25,11 +25,14 @@ type Encoder struct {
 	plane      []byte
 	residuals  []uint64
 	integers   []uint64
-	table      []uint16
-	entries    []Span
-	keys       []uint64
-	splitter   templateEncoder
-	column     Column
+	// groupNumbers holds the bases and widths of a packed stream.
+	groupNumbers []uint64
+	// table, entries and keys are the dictionary that is being built.
+	table     []uint16
+	entries   []Span
+	keys      []uint64
+	templates templateEncoder
+	column    preparedColumn
 }
 
 // Decoder reads streams. After the first malformed one Failed is set and every read returns nil.
@@ -38,9 +41,6 @@ type Decoder struct {
 	huffman  huff0.Scratch
 	plane    []byte
 	integers []uint64
-	expander templateDecoder
-	// selection applies to the column that is being read.
-	selection Selection
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}
@@ -54,7 +54,7 @@ func NewDecoder(encoded []byte) *Decoder {
 
 // Release returns the decoder to the pool.
 func (d *Decoder) Release() {
-	d.Rest, d.selection = nil, Selection{}
+	d.Rest = nil
 	decoderPool.Put(d)
 }
 

@@ -2,7 +2,6 @@ package column
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -36,10 +35,43 @@ func TestIntegersRoundTrip(t *testing.T) {
 			if !slices.Equal(decoder.ReadIntegers(count), numbers) || !decoder.IsComplete() {
 				t.Errorf("%d %s numbers do not round-trip", count, name)
 			}
+			checkPacked(t, &encoder, numbers)
 			if decoder.Release(); count == 4096 && len(encoded) > 64+count*test.maxBitsPerRow/8 {
 				t.Errorf("%d %s numbers take %d bytes, expected %d bits each", count, name, len(encoded), test.maxBitsPerRow)
 			}
 		}
+	}
+}
+
+// checkPacked checks that numbers round-trip through a packed stream, and returns its size.
+func checkPacked(t *testing.T, encoder *Encoder, numbers []uint64) int {
+	t.Helper()
+	var prepared, decoded packedStream
+	encoded := encoder.appendPacked(nil, &prepared, numbers)
+	decoder := NewDecoder(encoded)
+	defer decoder.Release()
+	if decoder.readPacked(&decoded, len(numbers)); !decoder.IsComplete() {
+		t.Fatalf("packed stream of %d numbers is malformed", len(numbers))
+	}
+	for index, expected := range numbers {
+		if first, second := prepared.getNumber(uint32(index)), decoded.getNumber(uint32(index)); first != expected || second != expected {
+			t.Fatalf("packed number %d is %d before and %d after decoding, expected %d", index, first, second, expected)
+		}
+	}
+	return len(encoded)
+}
+
+func TestPackedStreamHasEveryWidth(t *testing.T) {
+	random, encoder := rand.New(rand.NewPCG(1, 1)), Encoder{Pacer: new(pacing.Pacer)}
+	var numbers []uint64
+	bitCount := 0
+	for width := range 65 {
+		for range groupSize {
+			numbers, bitCount = append(numbers, 1e18+random.Uint64()>>(64-width)), bitCount+width
+		}
+	}
+	if size, limit := checkPacked(t, &encoder, numbers), bitCount/8+65*10; size > limit {
+		t.Errorf("groups of 0 to 64 bits take %d bytes, expected at most %d", size, limit)
 	}
 }
 
@@ -57,7 +89,8 @@ func FuzzColumn(f *testing.F) {
 	encoder := Encoder{Pacer: new(pacing.Pacer)}
 	f.Fuzz(func(t *testing.T, input []byte, kindNumber uint8) {
 		kind, values := row.Kind(kindNumber)%(row.KindMap+1), bytes.Split(input, []byte(","))
-		if c := Decode(input, kind, 100); c != nil {
+		c := new(Column)
+		if c.Decode(input, kind, 100) {
 			for valueIndex := range uint32(100) {
 				c.AppendValue(nil, valueIndex, 0)
 			}
@@ -68,20 +101,16 @@ func FuzzColumn(f *testing.F) {
 			spans, start = append(spans, Span{Start: start, End: start + uint32(len(value))}), start+uint32(len(value))+1
 		}
 		encoded, _ := encoder.AppendColumn(nil, kind, input, spans, []int64{-5})
-		c := Decode(encoded, kind, len(values))
+		if !c.Decode(encoded, kind, len(values)) {
+			t.Fatalf("column of %q is malformed", values)
+		}
 		for valueIndex, value := range values {
 			if actual := c.AppendValue(nil, uint32(valueIndex), -5); !bytes.Equal(actual, row.AppendBytes(nil, value)) {
 				t.Fatalf("value %d is %q, expected %q", valueIndex, actual, value)
 			}
 		}
 		if literal := values[len(values)/2]; kind == row.KindString && len(literal) > 0 {
-			isFound := make([]bool, c.EntryCount)
-			c.FindLiteral(literal, func(entryIndex uint32) { isFound[entryIndex] = true })
-			for entryIndex, actual := range isFound {
-				if entry := c.GetEntry(uint32(entryIndex), 0, new([binary.MaxVarintLen64]byte)); actual != bytes.Contains(entry.Data, literal) {
-					t.Fatalf("search for %q in %q returned %t", literal, entry.Data, actual)
-				}
-			}
+			checkCandidates(t, c, literal, literal)
 		}
 	})
 }

@@ -23,22 +23,28 @@ const (
 	minTrialRepeats      = 8
 )
 
+// preparedColumn is a Column that is being encoded.
+type preparedColumn struct {
+	Column
+	// entryIndexes has the code of each value of a dictionary, and entryNumbers the entries that are numbers.
+	entryIndexes, entryNumbers []uint64
+}
+
 // AppendColumn appends the column of the values, of which there is at least one. rowTimes is indexed by
-// Span.RowIndex. It also returns the decoded form, which is valid until the next call.
+// Span.RowIndex. It also returns the decoded and expanded form, which is valid until the next call.
 func (e *Encoder) AppendColumn(dst []byte, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) ([]byte, *Column) {
 	c := &e.column
 	e.prepareColumn(c, kind, buffer, values, rowTimes)
-	if c.representation == entriesTerminated && e.splitEntries(c) {
-		c.representation, c.KeepsWords = entriesTemplated, true
+	if c.representation == entriesTerminated && e.splitEntries(&c.Column) {
+		c.representation = entriesTemplated
 	}
-	return e.appendPrepared(dst, c), c
+	return e.appendPrepared(dst, c), &c.Column
 }
 
-// prepareColumn sets c to the decoded form of the values, and e.integers to their stored codes.
-func (e *Encoder) prepareColumn(c *Column, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) {
+func (e *Encoder) prepareColumn(c *preparedColumn, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) {
 	c.reset(kind)
 	entries := values
-	if e.buildDictionary(c, buffer, values) {
+	if c.IsDictionary = e.buildDictionary(c, buffer, values); c.IsDictionary {
 		entries = e.entries
 	}
 	e.Pacer.AddWork(100 + 10*len(values))
@@ -48,18 +54,27 @@ func (e *Encoder) prepareColumn(c *Column, kind row.Kind, buffer []byte, values 
 	e.Pacer.AddWork(10 * len(entries))
 }
 
-func (e *Encoder) appendPrepared(dst []byte, c *Column) []byte {
-	start := len(dst)
+// getCode is GetEntryIndex before the codes are packed.
+func (c *preparedColumn) getCode(valueIndex int) uint64 {
+	if c.IsDictionary {
+		return c.entryIndexes[valueIndex]
+	}
+	return uint64(valueIndex)
+}
+
+func (e *Encoder) appendPrepared(dst []byte, c *preparedColumn) []byte {
+	start, minSavedSize := len(dst), 0
 	dst = binary.AppendUvarint(append(dst, byte(c.representation)), uint64(c.EntryCount))
-	if c.IsDictionary() && c.EntryCount > 1 {
-		dst = e.AppendIntegers(dst, e.integers)
+	if c.IsDictionary {
+		// Starting to decompress costs as much as reading a hundred rows, so it must save a bit per value.
+		dst, minSavedSize = e.appendPacked(dst, &c.codes, c.entryIndexes), len(c.entryIndexes)/8
 	}
 	switch {
 	case c.representation >= entriesNumbers:
-		return e.AppendIntegers(dst, c.numbers)
+		return e.appendPacked(dst, &c.numbers, c.entryNumbers)
 	case c.representation == entriesTemplated:
 		entriesStart := len(dst)
-		if dst = e.appendTemplated(dst, c); !e.splitter.mayLoseToZstd() {
+		if dst = e.appendTemplated(dst, &c.Column); !e.templates.mayLoseToZstd() {
 			return dst
 		}
 		templatedEnd := len(dst)
@@ -71,7 +86,7 @@ func (e *Encoder) appendPrepared(dst []byte, c *Column) []byte {
 	case c.Kind == row.KindID:
 		dst = appendRawBytes(dst, c.data)
 	default:
-		dst = e.AppendBytes(dst, c.data)
+		dst = e.appendByteStream(dst, c.data, minSavedSize)
 	}
 	if c.representation == entriesSized {
 		e.integers = resize(e.integers, c.EntryCount)
@@ -93,8 +108,8 @@ func getKey(data []byte) uint64 {
 	return binary.LittleEndian.Uint64(key[:])
 }
 
-// buildDictionary sets e.entries, c.codes and the stored codes in e.integers, if it reports that they are worth using.
-func (e *Encoder) buildDictionary(c *Column, buffer []byte, values []Span) bool {
+// buildDictionary sets e.entries and c.entryIndexes, if it reports that they are worth using.
+func (e *Encoder) buildDictionary(c *preparedColumn, buffer []byte, values []Span) bool {
 	if len(values) < 2 || len(values) > maxDictionaryValues {
 		return false
 	}
@@ -103,11 +118,10 @@ func (e *Encoder) buildDictionary(c *Column, buffer []byte, values []Span) bool 
 		maxEntryCount = len(values) / 8
 	}
 	tableBits := bits.Len(uint(maxEntryCount)) + 2
-	e.table, e.integers = resize(e.table, 1<<tableBits), resize(e.integers, len(values))
+	e.table, c.entryIndexes = resize(e.table, 1<<tableBits), resize(c.entryIndexes, len(values))
 	e.entries, e.keys = resize(e.entries, maxEntryCount), resize(e.keys, maxEntryCount)
 	clear(e.table)
-	c.codes = resize(c.codes, len(values))[:0]
-	table, entries, keys, codes, storedCodes := e.table, e.entries[:0], e.keys, c.codes[:len(values)], e.integers[:len(values)]
+	table, entries, keys, codes := e.table, e.entries[:0], e.keys, c.entryIndexes[:len(values)]
 	for index, value := range values {
 		var key uint64
 		if length := value.End - value.Start; length < 8 && int(value.Start)+8 <= len(buffer) { // getKey, inlined
@@ -125,7 +139,7 @@ func (e *Encoder) buildDictionary(c *Column, buffer []byte, values []Span) bool 
 			}
 			slot = (slot + 1) & uint64(len(table)-1)
 		}
-		if storedCodes[index] = uint64(code); code == 0 {
+		if code == 0 {
 			if len(entries) == maxEntryCount || len(entries) == dictionaryTrialCount && index < dictionaryTrialCount+minTrialRepeats && c.Kind == row.KindString {
 				return false
 			}
@@ -134,19 +148,19 @@ func (e *Encoder) buildDictionary(c *Column, buffer []byte, values []Span) bool 
 			code = uint16(len(entries))
 			table[slot] = code
 		}
-		codes[index] = code - 1
+		codes[index] = uint64(code - 1)
 	}
-	e.entries, c.codes = entries, codes
+	e.entries = entries
 	return true
 }
 
 // setNumbers stores the entries as numbers, and reports whether that reproduces their bytes exactly.
-func (c *Column) setNumbers(buffer []byte, entries []Span, rowTimes []int64) bool {
+func (c *preparedColumn) setNumbers(buffer []byte, entries []Span, rowTimes []int64) bool {
 	if !isNumberKind(c.Kind) {
 		return false
 	}
-	c.representation, c.numbers = entriesNumbers, resize(c.numbers, len(entries))
-	if c.Kind == row.KindTime && !c.IsDictionary() {
+	c.representation, c.entryNumbers = entriesNumbers, resize(c.entryNumbers, len(entries))
+	if c.Kind == row.KindTime && !c.IsDictionary {
 		c.representation = entriesRelative
 	}
 	for index, entry := range entries {
@@ -168,7 +182,7 @@ func (c *Column) setNumbers(buffer []byte, entries []Span, rowTimes []int64) boo
 				number -= uint64(rowTimes[entry.RowIndex])
 			}
 		}
-		c.numbers[index] = number
+		c.entryNumbers[index] = number
 	}
 	return true
 }

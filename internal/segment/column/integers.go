@@ -154,10 +154,8 @@ func (d *Decoder) readPlane(length int) []byte {
 		return stored
 	}
 	d.plane = resize(d.plane, length)
-	if len(stored) == 1 {
-		for index := range d.plane {
-			d.plane[index] = stored[0]
-		}
+	if len(stored) == 1 && length > 0 {
+		fillBytes(d.plane, stored[0])
 		return d.plane
 	}
 	if _, streams, err := huff0.ReadTable(stored, &d.huffman); err == nil && length >= minHuffmanLength {

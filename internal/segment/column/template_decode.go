@@ -2,59 +2,78 @@ package column
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
+	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-// pacedEntryCount is the number of entries that are expanded between two calls of the pacer.
-const pacedEntryCount = 64
+// templateTable holds strings as templates and packed variables, and expands one at a time.
+type templateTable struct {
+	// column has the template of each entry, and texts has the text variables.
+	column, texts Column
+	repeated      packedStream
+	repeatedCount uint32
+	// summaries is indexed by template.
+	summaries []templateSummary
+	pieces    []templatePiece
+	// codes and starts have the template of each entry, and the position of its fields in bits.
+	codes, starts []uint32
+	bits          bitString
+}
 
-// templatePiece is a literal of a template with the variable that follows it.
+type templateSummary struct {
+	firstPiece, bitCount uint32
+	// formats has the bit 1<<format of each variable.
+	formats uint32
+}
+
+// templatePiece is a literal of a template with the slot that follows it.
 type templatePiece struct {
-	start, end uint32
-	// format is 0 in the last piece, whose literal includes the terminator.
-	format   byte
-	previous uint64
+	base uint64
+	// end is the offset of the literal's end in the templates' data. format is 0 in the last piece.
+	end                 uint32
+	format, width, mode byte
 }
 
-// templateDecoder holds the reusable memory for expanding templates.
-type templateDecoder struct {
-	column      Column
-	texts, bits []byte
-	pieces      []templatePiece
-	firstPieces []uint32
-	flags       []bool
+func (t *templateTable) getMemorySize() int {
+	return t.column.GetMemorySize() + t.texts.GetMemorySize() + t.repeated.getMemorySize() +
+		12*cap(t.summaries) + 16*cap(t.pieces) + 8*cap(t.starts) + cap(t.bits)
 }
 
-// readTemplated reads what appendTemplated wrote. It reports whether that is well formed.
-func (c *Column) readTemplated(d *Decoder) bool {
-	t, size := &d.expander, d.ReadCount(MaxStreamSize)
-	if c.Kind != row.KindString || len(d.Rest) == 0 || d.Rest[0] != entriesTerminated ||
-		!t.column.read(d, row.KindString, c.EntryCount) || !t.splitTemplates() {
+// read reads what appendTemplated wrote. It reports whether that is well formed.
+func (t *templateTable) read(d *Decoder, entryCount int) bool {
+	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.read(d, row.KindString, entryCount) {
 		return false
 	}
-	t.texts = d.readByteStreamInto(t.texts)
-	classes := d.readPlane(d.ReadCount(size))
-	t.bits = append(append(t.bits[:0], d.ReadBytes()...), make([]byte, chunkMargin)...)
-	c.data, c.offsets, c.terminatorSize = resize(c.data, size+chunkMargin), resize(c.offsets, c.EntryCount+1), 1
-	if c.KeepsWords {
-		c.words = append(append(resize(c.words, len(t.column.data)+len(t.texts)+size+chunkMargin)[:0], t.column.data...), t.texts...)
+	if t.texts.representation, t.texts.EntryCount = entriesTerminated, d.ReadCount(MaxStreamSize/minTextVariableSize); !t.texts.readBytes(d) {
+		return false
 	}
-	isValid := !d.Failed && t.expandEntries(c, size, classes, t.selectEntries(c, d.selection))
-	c.data = c.data[:min(size, int(c.offsets[c.EntryCount]))]
-	return isValid
+	if t.repeatedCount = uint32(d.ReadCount(MaxStreamSize / 2)); t.repeatedCount > 0 {
+		d.readPacked(&t.repeated, int(t.repeatedCount))
+	}
+	if !t.splitTemplates(d, d.readPlane(d.ReadCount(len(t.column.data)))) || d.Failed {
+		return false
+	}
+	t.codes, t.starts = resize(t.codes, entryCount), resize(t.starts, entryCount)
+	t.column.unpackEntryIndexes(t.codes)
+	var bitCount uint64
+	starts, summaries := t.starts[:len(t.codes)], t.summaries
+	for entryIndex, code := range t.codes {
+		starts[entryIndex], bitCount = uint32(bitCount), bitCount+uint64(summaries[code].bitCount)
+	}
+	t.bits = d.readBitString(t.bits, bitCount)
+	return true
 }
 
-// splitTemplates sets t.pieces. It reports whether every variable has a format and is a whole word.
-func (t *templateDecoder) splitTemplates() bool {
-	t.column.data = append(t.column.data, make([]byte, chunkMargin)...)[:len(t.column.data)]
+// splitTemplates sets t.summaries and t.pieces, and reads the bases. It reports whether every variable is a whole word
+// with a valid format and descriptor.
+func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
 	data := t.column.data
-	t.pieces, t.firstPieces = t.pieces[:0], resize(t.firstPieces, t.column.EntryCount)
-	for code := range t.firstPieces {
-		t.firstPieces[code] = uint32(len(t.pieces))
-		start, end := t.column.offsets[code], t.column.offsets[code+1]
+	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+t.column.EntryCount)[:0], resize(t.summaries, t.column.EntryCount)
+	for code := range t.summaries {
+		summary := templateSummary{firstPiece: uint32(len(t.pieces))}
+		start, end := t.column.offsets[code], t.column.offsets[code+1]-1
 		for {
 			distance := bytes.IndexByte(data[start:end], variableMarker)
 			if distance < 0 {
@@ -62,144 +81,83 @@ func (t *templateDecoder) splitTemplates() bool {
 			}
 			marker := start + uint32(distance)
 			format := data[marker+1]
-			if format != formatDecimal && format != formatText && format-formatHex >= maxNumberDigits ||
+			if len(descriptors) == 0 || format != formatDecimal && format != formatText && format-formatHex >= maxNumberDigits ||
 				marker > 0 && byteProperties[data[marker-1]] != 0 || byteProperties[data[marker+2]] != 0 || data[marker+2] == variableMarker {
 				return false
 			}
-			t.pieces, start = append(t.pieces, templatePiece{start: start, end: marker, format: format}), marker+2
-		}
-		t.pieces = append(t.pieces, templatePiece{start: start, end: end})
-	}
-	return true
-}
-
-// expandEntries fills c.data and c.offsets. It reports whether that gives size bytes and uses every variable. If
-// isSelected is not nil, it leaves the other entries empty, and checks only what it expands.
-func (t *templateDecoder) expandEntries(c *Column, size int, classes []byte, isSelected []bool) bool {
-	var recent [1 << recentIndexBits]uint64
-	var position uint64
-	output, templates, texts, end := c.data, t.column.data[:len(t.column.data)+chunkMargin], t.texts, 0
-	bitLimit := 8 * uint64(len(t.bits)-chunkMargin)
-	for entryIndex := range uint32(c.EntryCount) {
-		if entryIndex%pacedEntryCount == 0 && c.Pacer != nil {
-			c.Pacer.AddWork(pacedEntryCount * 2 * size / c.EntryCount)
-		}
-		// A skipped entry is still read if a selected one follows, because numbers refer to earlier ones.
-		isSkipped := isSelected != nil && (int(entryIndex) >= len(isSelected) || !isSelected[entryIndex])
-		if isSkipped {
-			if output[min(end, size)], end = 0, end+1; int(entryIndex) >= len(isSelected) {
-				c.offsets[entryIndex+1] = uint32(end)
-				continue
-			}
-		}
-		for pieceIndex := t.firstPieces[t.column.GetEntryIndex(entryIndex)]; ; pieceIndex++ {
-			piece := &t.pieces[pieceIndex]
-			length := int(piece.end - piece.start)
-			if !isSkipped {
-				if end+length > size {
-					return false
-				}
-				if *(*[chunkMargin]byte)(output[end:]) = [chunkMargin]byte(templates[piece.start:]); length > chunkMargin {
-					copy(output[end:], templates[piece.start:piece.end])
-				}
-				end += length
-			}
-			if piece.format == 0 {
-				break
-			}
-			if piece.format == formatText {
-				if length = bytes.IndexByte(texts, 0); length < 0 || end+length > size {
-					return false
-				}
-				if !isSkipped {
-					end += copy(output[end:], texts[:length])
-				}
-				texts = texts[length+1:]
-				continue
-			}
-			if len(classes) == 0 || classes[0] > classRecent || position > bitLimit {
+			piece := templatePiece{end: marker, format: format, width: descriptors[0] % modeStep, mode: descriptors[0] / modeStep}
+			if piece.mode >= modeCount || piece.mode == modeIndirect && t.repeatedCount == 0 || format == formatText && t.texts.EntryCount == 0 {
 				return false
 			}
-			class, stored := classes[0], t.bits[position/8:][:9]
-			bitCount := classBitCounts[class] & 63
-			payload := (binary.LittleEndian.Uint64(stored)>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<bitCount - 1)
-			number := payload | uint64(min(class, 1))<<bitCount
-			if repeated := recent[payload%(1<<recentIndexBits)]; class == classRecent {
-				number = repeated
+			if piece.mode == modeBased {
+				piece.base = d.ReadUvarint()
 			}
-			if previous := piece.previous; class == classPrevious {
-				number = previous
-			}
-			recentIndex := getRecentIndex(number)
-			recent[recentIndex] = selectRecent(recent[recentIndex], number)
-			piece.previous, classes, position = number, classes[1:], position+uint64(bitCount)
-			if isSkipped {
-				continue
-			}
-			digits := (*[maxNumberDigits]byte)(output[end:])
-			if piece.format == formatDecimal && number < 1e8 {
-				length = putShortDecimal(digits, number)
-			} else {
-				length = putNumber(digits, piece.format, number)
-			}
-			if end += length; c.KeepsWords {
-				c.words = c.words[:len(c.words)+length+1]
-				word := c.words[len(c.words)-length-1:][:maxNumberDigits+1]
-				*(*[maxNumberDigits]byte)(word), word[length] = *digits, 0
-			}
+			summary.bitCount, summary.formats = summary.bitCount+uint32(piece.width), summary.formats|1<<(format&31)
+			t.pieces, descriptors, start = append(t.pieces, piece), descriptors[1:], marker+2
 		}
-		c.offsets[entryIndex+1] = uint32(end)
+		t.pieces, t.summaries[code] = append(t.pieces, templatePiece{end: end}), summary
 	}
-	if isSelected != nil {
-		return end <= size
-	}
-	return end == size && len(classes) == 0 && len(texts) == 0 && (position+7)/8 == bitLimit/8
+	return len(descriptors) == 0
 }
 
-var classBitCounts = func() (counts [classRecent + 1]byte) {
-	for class := range byte(64) {
-		counts[class+1] = class
+// appendEntry appends the string at entryIndex. A malformed one is cut soon after it exceeds row.MaxRowSize. If words
+// is not nil, the numbers are appended there too, each followed by a zero.
+func (t *templateTable) appendEntry(dst []byte, entryIndex uint32, words *[]byte) []byte {
+	code, position, limit := t.codes[entryIndex], t.starts[entryIndex], len(dst)+row.MaxRowSize
+	templates, start := t.column.data[:len(t.column.data)+chunkMargin], t.column.offsets[code]
+	for pieceIndex := t.summaries[code].firstPiece; ; pieceIndex++ {
+		piece := &t.pieces[pieceIndex]
+		length := int(piece.end - start)
+		if cap(dst)-len(dst) < length+chunkMargin {
+			dst = slices.Grow(dst, length+chunkMargin)
+		}
+		output := dst[len(dst):cap(dst)]
+		if *(*[chunkMargin]byte)(output) = [chunkMargin]byte(templates[start:]); length > chunkMargin {
+			copy(output, templates[start:piece.end])
+		}
+		if piece.format == 0 {
+			return dst[:len(dst)+length]
+		}
+		number := piece.base + t.bits.getBits(position, uint32(piece.width))
+		if start, position = piece.end+2, position+uint32(piece.width); piece.mode == modeIndirect {
+			number = t.repeated.getNumber(min(uint32(number), t.repeatedCount-1))
+		}
+		digits, digitCount := (*[maxNumberDigits]byte)(output[length:]), 0
+		switch {
+		case piece.format == formatDecimal && number < 1e8:
+			digitCount = putShortDecimal(digits, number)
+		case piece.format != formatText:
+			digitCount = putNumber(digits, piece.format, number)
+		default:
+			if dst = append(dst[:len(dst)+length], t.texts.getBytes(min(uint32(number), uint32(t.texts.EntryCount-1)))...); len(dst) > limit {
+				return dst
+			}
+			continue
+		}
+		if dst = dst[:len(dst)+length+digitCount]; words != nil {
+			word := slices.Grow(*words, maxNumberDigits+1)
+			target := word[len(word):][:maxNumberDigits+1]
+			*(*[maxNumberDigits]byte)(target), target[digitCount] = *digits, 0
+			*words = word[:len(word)+digitCount+1]
+		}
 	}
-	counts[classRecent] = recentIndexBits
-	return counts
-}()
-
-// spreadDecimal returns the eight decimal digits of a number below 1e8 as byte values, the first in the lowest byte.
-func spreadDecimal(number uint64) uint64 {
-	halves := number/1e4 | number%1e4<<32
-	hundreds := halves * 10486 >> 20 & 0x0000007F0000007F
-	pairs := (halves-100*hundreds)<<16 | hundreds
-	tens := pairs * 103 >> 10 & 0x000F000F000F000F
-	return (pairs-10*tens)<<8 | tens
 }
 
-// putShortDecimal writes a number below 1e8, and returns its length.
-func putShortDecimal(dst *[maxNumberDigits]byte, number uint64) int {
-	digits := spreadDecimal(number)
-	zeroCount := bits.TrailingZeros64(digits|1<<56) / 8
-	binary.LittleEndian.PutUint64(dst[:], (digits+lowBits*'0')>>(8*zeroCount&63))
-	return 8 - zeroCount
-}
-
-// putNumber writes at most maxNumberDigits digits of a hexadecimal number, or of a decimal of at least 1e8, and
-// returns their count.
-func putNumber(dst *[maxNumberDigits]byte, format byte, number uint64) int {
-	if format == formatDecimal {
-		length := putShortDecimal(dst, number/1e8%1e8)
-		binary.LittleEndian.PutUint64(dst[length:], spreadDecimal(number%1e8)+lowBits*'0')
-		return length + 8
+// Expand replaces the templates of c, if it has any, with their strings, and keeps their words for GetWords. It
+// reports whether the strings fit in MaxStreamSize.
+func (c *Column) Expand(pacer *pacing.Pacer) bool {
+	if c.representation != entriesTemplated {
+		return true
 	}
-	length := int(format-formatHex) + 1
-	number <<= uint(64-4*length) & 63
-	binary.BigEndian.PutUint64(dst[:], formatHexDigits(number>>32))
-	binary.BigEndian.PutUint64(dst[8:], formatHexDigits(number&(1<<32-1)))
-	return length
-}
-
-// formatHexDigits returns the eight hexadecimal digits of a 32-bit number, the first in the highest byte.
-func formatHexDigits(number uint64) uint64 {
-	number = (number | number<<16) & 0x0000FFFF0000FFFF
-	number = (number | number<<8) & 0x00FF00FF00FF00FF
-	number = (number | number<<4) & (lowBits * 0x0F)
-	return number + lowBits*'0' + (number+lowBits*6)>>4&lowBits*('a'-'0'-10)
+	t := c.templates
+	c.words = append(append(c.words[:0], t.column.data...), t.texts.data...)
+	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], resize(c.offsets, c.EntryCount+1)
+	for entryIndex := range uint32(c.EntryCount) {
+		if c.data = append(t.appendEntry(c.data, entryIndex, &c.words), 0); len(c.data) > MaxStreamSize {
+			return false
+		}
+		c.offsets[entryIndex+1] = uint32(len(c.data))
+		pacer.AddWork(len(c.data) - int(c.offsets[entryIndex]))
+	}
+	return true
 }

@@ -35,12 +35,16 @@ func checkStrings(t *testing.T, encoder *Encoder, decoded *Column, values []stri
 		t.Fatalf("column of %q is malformed", values)
 	}
 	for index, expected := range values {
-		if actual := decoded.getBytes(decoded.GetEntryIndex(uint32(index))); string(actual) != expected {
+		if actual := decoded.AppendValue(nil, uint32(index), 0); !bytes.Equal(actual, row.AppendBytes(nil, []byte(expected))) {
 			t.Fatalf("value %d is %q, expected %q", index, actual, expected)
 		}
 	}
+	var expanded Column
+	if !expanded.Decode(encoded, row.KindString, len(values)) || !expanded.Expand(new(pacing.Pacer)) || !bytes.Equal(expanded.data, prepared.data) {
+		t.Fatalf("column of %q expands to %q", values, expanded.data)
+	}
 	expectedTokens := getTokenSet([]byte(strings.Join(values, " ")))
-	for _, c := range []*Column{prepared, decoded} {
+	for _, c := range []*Column{prepared, &expanded} {
 		if words, ok := c.GetWords(); ok && !slices.Equal(getTokenSet(words), expectedTokens) {
 			t.Fatalf("words %q are not those of %q", words, values)
 		}
@@ -49,7 +53,7 @@ func checkStrings(t *testing.T, encoder *Encoder, decoded *Column, values []stri
 }
 
 func TestTemplatesRoundTrip(t *testing.T) {
-	random, encoder, decoded := rand.New(rand.NewPCG(1, 1)), &Encoder{Pacer: new(pacing.Pacer)}, &Column{KeepsWords: true}
+	random, encoder, decoded := rand.New(rand.NewPCG(1, 1)), &Encoder{Pacer: new(pacing.Pacer)}, new(Column)
 	fragments := []string{
 		" ", " ", " ", ".", "-", "_", "/", ":", "\x02", "\x03", "\x1b", "\xff", "é", "東", "…", "0", "00", "7", "v2", "e2e", "A", "f", "g", "the quick brown fox jumps over the lazy dog",
 		"99999999", "100000000", "9999999999999999", "18446744073709551615", "ffffffffffffff0f", "0000000000000000", "65535", "65536",
@@ -85,6 +89,17 @@ func TestTemplatesStoreRepeatedNumbersOnce(t *testing.T) {
 	}
 }
 
+func TestTemplatesReuseLongText(t *testing.T) {
+	values := make([]string, 1000)
+	for index := range values {
+		values[index] = fmt.Sprintf("%s user%d_name %d %d %d %d", strings.Repeat("long ", 40), index%7, index, index*index, index*31, index*977)
+	}
+	decoded := new(Column)
+	if checkStrings(t, &Encoder{Pacer: new(pacing.Pacer)}, decoded, values); decoded.templates == nil || decoded.templates.texts.EntryCount != 7 {
+		t.Errorf("column has the templates %+v, expected 7 text variables", decoded.templates)
+	}
+}
+
 func TestRepetitiveTextIsNoLargerThanWithZstd(t *testing.T) {
 	random, encoder := rand.New(rand.NewPCG(1, 1)), &Encoder{Pacer: new(pacing.Pacer)}
 	var values []string
@@ -102,7 +117,7 @@ func TestRepetitiveTextIsNoLargerThanWithZstd(t *testing.T) {
 
 // FuzzTemplates treats text as comma-separated values to round-trip, and encoded as a column that may be malformed.
 func FuzzTemplates(f *testing.F) {
-	encoder, decoded := &Encoder{Pacer: new(pacing.Pacer)}, &Column{KeepsWords: true}
+	encoder, decoded := &Encoder{Pacer: new(pacing.Pacer)}, new(Column)
 	expandValues := func(text string) []string {
 		fields, values := strings.Split(text, ","), make([]string, minTemplatedEntries)
 		for index := range values {
@@ -119,8 +134,18 @@ func FuzzTemplates(f *testing.F) {
 		if !decoded.Decode(encoded, row.KindString, minTemplatedEntries) {
 			return
 		}
-		if words, ok := decoded.GetWords(); ok && (!slices.Equal(getTokenSet(words), getTokenSet(decoded.data)) || bytes.Count(decoded.data, []byte{0}) != decoded.EntryCount) {
-			t.Fatalf("words %q are not those of the %d entries %q", words, decoded.EntryCount, decoded.data)
+		if text != "" {
+			checkCandidates(t, decoded, nil, []byte(text[:min(len(text), 4)]))
+		}
+		if !decoded.Expand(new(pacing.Pacer)) {
+			return
+		}
+		// Unused templates add words, which only cost false positives.
+		words, ok := decoded.GetWords()
+		listed := getTokenSet(words)
+		isUnlisted := func(token uint64) bool { return !slices.Contains(listed, token) }
+		if ok && (slices.ContainsFunc(getTokenSet(decoded.data), isUnlisted) || bytes.Count(decoded.data, []byte{0}) != decoded.EntryCount) {
+			t.Fatalf("words %q lack some of the %d entries %q", words, decoded.EntryCount, decoded.data)
 		}
 	})
 }

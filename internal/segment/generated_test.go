@@ -8,8 +8,8 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
-// Generated logs have templated columns and full blocks, which partial decoding and sparse fetches need.
-func TestPartialDecodingMatchesModel(t *testing.T) {
+// Generated logs have templated columns and full blocks.
+func TestTemplatedScanMatchesModel(t *testing.T) {
 	batches, _ := generateWorkload(t, workload.MixReference, 12_000)
 	model, parts := buildModel(t, batches), buildParts(t, batches, benchmarkOptions)
 	for _, query := range []string{
@@ -27,19 +27,12 @@ func TestPartialDecodingMatchesModel(t *testing.T) {
 	}
 }
 
-func TestTransientScanAndSparseFetchCacheNoColumns(t *testing.T) {
-	batches, cache := newNumberedBatch(4000), NewCache(1<<30)
-	model, sources := buildModel(t, batches), openParts(t, buildParts(t, batches, BuilderOptions{}), cache)
+func TestTransientScanCachesNothing(t *testing.T) {
+	cache := NewCache(1 << 30)
+	sources := openParts(t, buildParts(t, newNumberedBatch(4000), BuilderOptions{}), cache)
 	result, err := Scan(sources, ScanRequest{Filter: parseQuery(t, `"quest"`), Range: row.FullRange(), IsTransient: true})
 	if requireNoError(t, err); len(result.Matches) != 4000 || cache.GetMemorySize() > 0 {
 		t.Errorf("transient scan found %d matches and cached %d bytes, expected 4000 and 0", len(result.Matches), cache.GetMemorySize())
-	}
-	fetchPair := func(first, second int) int64 {
-		requireNoError(t, compareFetch(t, sources[0], []row.Key{model[first].Key, model[second].Key}, []row.Row{model[first].Row, model[second].Row}))
-		return cache.GetMemorySize()
-	}
-	if sparse, repeated, other := fetchPair(10, 3000), fetchPair(3000, 10), fetchPair(11, 3000); repeated != sparse || other < sparse+4000*8 {
-		t.Errorf("cache holds %d bytes after a sparse fetch, %d after its repetition and %d after one of other rows", sparse, repeated, other)
 	}
 }
 

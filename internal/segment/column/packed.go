@@ -1,0 +1,129 @@
+package column
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// groupSize is the number of values of a packed stream that share a base and a width.
+const groupSize = 64
+
+// packedStream is a list of numbers of which any one is read without decoding the others.
+type packedStream struct {
+	groups  []packedGroup
+	divisor uint64
+	bits    bitString
+}
+
+// packedGroup locates residuals of width bits each. A number is base + divisor × residual.
+type packedGroup struct {
+	base         uint64
+	start, width uint32
+}
+
+// bitString holds bits from the least significant of each byte, and then bitMargin spare bytes.
+type bitString []byte
+
+const bitMargin = 9
+
+// getBits returns the width bits at position. width is at most 64.
+func (s bitString) getBits(position, width uint32) uint64 {
+	stored := (*[bitMargin]byte)(s[position/8:])
+	return (binary.LittleEndian.Uint64(stored[:])>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<width - 1)
+}
+
+// packBits replaces the content of buffer with each of numbers in as many bits as its element of widths.
+func packBits(buffer bitString, numbers []uint64, widths []byte) bitString {
+	buffer, widths = resize(buffer, 8*len(numbers)+bitMargin), widths[:len(numbers)]
+	var pending, position uint64
+	for index, number := range numbers {
+		pending |= number << (position % 64)
+		binary.LittleEndian.PutUint64(buffer[position/64*8:], pending)
+		if carry := number >> 1 >> (63 - position%64); position%64+uint64(widths[index]) >= 64 {
+			pending = carry
+		}
+		position += uint64(widths[index])
+	}
+	binary.LittleEndian.PutUint64(buffer[position/64*8:], pending)
+	return buffer[:(position+7)/8+bitMargin]
+}
+
+func appendBitString(dst []byte, s bitString) []byte {
+	return row.AppendBytes(dst, s[:len(s)-bitMargin])
+}
+
+// readBitString reads a string of bitCount bits into buffer.
+func (d *Decoder) readBitString(buffer bitString, bitCount uint64) bitString {
+	stored := d.ReadBytes()
+	if uint64(len(stored)) != (bitCount+7)/8 || len(stored) > MaxStreamSize*8 {
+		d.fail()
+	}
+	buffer = resize(buffer, len(stored)+bitMargin)
+	copy(buffer, stored)
+	return buffer
+}
+
+func (p *packedStream) getNumber(index uint32) uint64 {
+	group := &p.groups[index/groupSize]
+	return group.base + p.divisor*p.bits.getBits(group.start+index%groupSize*group.width, group.width)
+}
+
+func (p *packedStream) getMemorySize() int { return 16*cap(p.groups) + cap(p.bits) }
+
+// appendPacked appends a stream of numbers, whose count the decoder must know, and sets p to its decoded form.
+func (e *Encoder) appendPacked(dst []byte, p *packedStream, numbers []uint64) []byte {
+	groupCount := (len(numbers) + groupSize - 1) / groupSize
+	e.groupNumbers, e.residuals, e.plane = resize(e.groupNumbers, 2*groupCount), resize(e.residuals, len(numbers)), resize(e.plane, len(numbers))
+	bases, spreads := e.groupNumbers[:groupCount], e.groupNumbers[groupCount:]
+	for groupIndex := range bases {
+		group := numbers[groupIndex*groupSize : min(len(numbers), (groupIndex+1)*groupSize)]
+		low, high := int64(group[0]), int64(group[0])
+		for _, number := range group {
+			low, high = min(low, int64(number)), max(high, int64(number))
+		}
+		residuals := e.residuals[groupIndex*groupSize:][:len(group)]
+		for index, number := range group {
+			residuals[index] = number - uint64(low)
+		}
+		bases[groupIndex], spreads[groupIndex] = uint64(low), uint64(high-low)
+	}
+	p.divisor, p.groups = divideByCommonDivisor(e.residuals, slices.Max(spreads)), resize(p.groups, groupCount)
+	widths, start := spreads, uint32(0)
+	for groupIndex, spread := range spreads {
+		width := uint32(bits.Len64(spread / p.divisor))
+		p.groups[groupIndex], widths[groupIndex] = packedGroup{bases[groupIndex], start, width}, uint64(width)
+		fillBytes(e.plane[groupIndex*groupSize:min(len(numbers), (groupIndex+1)*groupSize)], byte(width))
+		start += groupSize * width
+	}
+	p.bits = packBits(p.bits, e.residuals, e.plane)
+	e.Pacer.AddWork(4 * len(numbers))
+	return appendBitString(e.AppendIntegers(e.AppendIntegers(binary.AppendUvarint(dst, p.divisor), bases), widths), p.bits)
+}
+
+// readPacked reads a stream of count numbers into p.
+func (d *Decoder) readPacked(p *packedStream, count int) {
+	p.divisor, p.groups = d.ReadUvarint(), resize(p.groups, (count+groupSize-1)/groupSize)
+	for index, base := range d.ReadIntegers(len(p.groups)) {
+		p.groups[index].base = base
+	}
+	var bitCount uint64
+	for index, width := range d.ReadIntegers(len(p.groups)) {
+		if width > 64 {
+			d.fail()
+		}
+		p.groups[index].start, p.groups[index].width = uint32(bitCount), uint32(width)
+		bitCount += width * uint64(min(groupSize, count-index*groupSize))
+	}
+	p.bits = d.readBitString(p.bits, bitCount)
+}
+
+// fillBytes sets every byte of data, which is not empty, to value.
+func fillBytes(data []byte, value byte) {
+	data[0] = value
+	for length := 1; length < len(data); length *= 2 {
+		copy(data[length:], data[:length])
+	}
+}

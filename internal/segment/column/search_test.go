@@ -1,0 +1,58 @@
+package column
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+func lowerASCII(text []byte) []byte {
+	lowered := bytes.Clone(text)
+	for index, character := range lowered {
+		if character-'A' < 26 {
+			lowered[index] |= 0x20
+		}
+	}
+	return lowered
+}
+
+// checkCandidates checks that FindCandidates omits no entry with literal and fragment, and returns how many it visits.
+func checkCandidates(t *testing.T, c *Column, literal, fragment []byte) (candidateCount int) {
+	t.Helper()
+	isCandidate := make([]bool, c.EntryCount)
+	c.FindCandidates(literal, fragment, func(entryIndex uint32) { isCandidate[entryIndex], candidateCount = true, candidateCount+1 })
+	for entryIndex := range uint32(c.EntryCount) {
+		entry := c.GetEntry(entryIndex, 0, new([]byte)).Data
+		if !isCandidate[entryIndex] && bytes.Contains(entry, literal) && bytes.Contains(lowerASCII(entry), lowerASCII(fragment)) {
+			t.Fatalf("search for %q omitted %q", fragment, entry)
+		}
+	}
+	return candidateCount
+}
+
+func TestFindCandidatesInTemplates(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	formats := []string{"Disk %d full after %d ms", "user%d_name left %x", "été %d, Face %d", "id 0x%x: %08x", "v2 retry %d/%d", "(%d) [%d]"}
+	values := make([]string, 600)
+	for index := range values {
+		values[index] = fmt.Sprintf(formats[index%len(formats)], random.IntN(1e6), 0xface0+random.IntN(3000))
+	}
+	c := new(Column)
+	if checkStrings(t, &Encoder{Pacer: new(pacing.Pacer)}, c, values); c.representation != entriesTemplated {
+		t.Fatalf("column has representation %d, expected templates", c.representation)
+	}
+	for range 500 {
+		value := values[random.IntN(len(values))]
+		start := random.IntN(len(value))
+		fragment := []byte(value[start:min(len(value), start+1+random.IntN(8))])
+		checkCandidates(t, c, fragment, fragment)
+	}
+	for fragment, limit := range map[string]int{"dISK": 100, "FACE": 300, "USER": 200, "7 full": 100, ") [": 100, "absent": 0} {
+		if count := checkCandidates(t, c, nil, []byte(fragment)); count > limit {
+			t.Errorf("%q has %d candidates, expected at most %d", fragment, count, limit)
+		}
+	}
+}
