@@ -27,6 +27,8 @@ type BuilderOptions struct {
 	Emit func(file []byte, info catalog.PartInfo) error
 	// Yield, if set, is called after about every 200 µs of work.
 	Yield func()
+	// Snapshot, if set, makes AddPart skip the rows outside it.
+	Snapshot *catalog.Snapshot
 	// Workspace is optional.
 	Workspace *Workspace
 
@@ -126,6 +128,9 @@ func (b *Builder) AddPart(part *Part) error {
 			return err
 		}
 		for rowIndex := range reader.block.times {
+			if snapshot := b.options.Snapshot; snapshot != nil && !snapshot.Contains(reader.getOrigin(rowIndex).position) {
+				continue
+			}
 			r, err := reader.readRow(rowIndex, values[:0])
 			if err != nil {
 				return err
