@@ -308,6 +308,9 @@ func (p *parser) parseCondition(operator string) (condition, error) {
 	if operator != ":" { // "error: timeout" is more likely pasted text than a field.
 		p.skipSpace()
 	}
+	if p.hasPrefix(textPrefix+`"`) && acceptedOrders[operator] == 0 {
+		return p.parseWholeText(operator)
+	}
 	start, isQuoted := p.offset, p.hasPrefix(`"`)
 	value, err := p.parseValue(operator, start > operatorEnd)
 	if err != nil {
