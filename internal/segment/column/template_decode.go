@@ -122,7 +122,8 @@ func (t *templateTable) appendEntry(dst []byte, entryIndex uint32, words *[]byte
 		if start, position = piece.end+2, position+uint32(piece.width); piece.mode == modeIndirect {
 			number = t.repeated.getNumber(min(uint32(number), t.repeatedCount-1))
 		}
-		digits, digitCount := (*[maxNumberDigits]byte)(output[length:]), 0
+		digits := (*[maxNumberDigits]byte)(output[length:])
+		var digitCount int
 		switch {
 		case piece.format == formatDecimal && number < 1e8:
 			digitCount = putShortDecimal(digits, number)
