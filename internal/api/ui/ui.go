@@ -1,9 +1,39 @@
-// Package ui serves the web interface.
+// Package ui serves the web interface: static files that call the public API from the browser.
 package ui
 
-import "net/http"
+import (
+	"bytes"
+	"embed"
+	"net/http"
+	"strings"
+	"time"
+)
 
-// Register adds the routes of the web interface to mux.
+// contentSecurityPolicy allows only the node's own files and API. Trusted Types without a policy make the browser
+// refuse every assignment of a string to innerHTML and similar sinks, so a row's text cannot become markup.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+//go:embed static
+var files embed.FS
+
+// Register adds the routes of the web interface to mux. They hold no data and need no token.
 func Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("Tollway\n")) })
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { serveFile(w, r, "index.html") })
+	mux.HandleFunc("GET /ui/", func(w http.ResponseWriter, r *http.Request) {
+		serveFile(w, r, strings.TrimPrefix(r.URL.Path, "/ui/"))
+	})
+}
+
+func serveFile(w http.ResponseWriter, r *http.Request, name string) {
+	content, err := files.ReadFile("static/" + name)
+	if err != nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Referrer-Policy", "no-referrer")
+	w.Header().Set("Cache-Control", "no-cache") // File names have no version, and modules of two versions must not mix.
+	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 }

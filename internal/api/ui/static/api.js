@@ -1,0 +1,86 @@
+// Calls to the HTTP API, with the read token and retries.
+
+import { getElement } from "./dom.js";
+import { splitElements, splitMembers } from "./json.js";
+
+const TOKEN_KEY = "tollway.token";
+const MAX_ATTEMPTS = 3;
+export const RETRY_DELAY_MS = 1000;
+
+/** An error answer of the API. column is present if the query has a syntax error. */
+class APIError extends Error {
+  constructor({ code, message, column }) {
+    super(message);
+    Object.assign(this, { code, column, isRetryable: code === "unavailable" || code === "overloaded" });
+  }
+}
+
+export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+/** Resolves once the user has entered a token. Concurrent calls share the dialog. */
+function promptForToken(message) {
+  const dialog = getElement("token-dialog"), form = dialog.querySelector("form");
+  getElement("token-error").textContent = message;
+  if (!dialog.open) dialog.showModal();
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+    form.reset();
+    dialog.close();
+  };
+  return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+}
+
+async function sendOnce(path, request, signal) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  let response, text;
+  try {
+    response = await fetch(`api/v1/${path}`, {
+      signal, method: request ? "POST" : "GET",
+      headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
+      body: JSON.stringify(request, (_, value) => (typeof value === "bigint" ? String(value) : value)),
+    });
+    text = await response.text();
+  } catch (error) {
+    signal.throwIfAborted();
+    throw new APIError({ code: "unavailable", message: `node ${location.host} is unreachable: ${error.message}` });
+  }
+  if (response.ok) return text;
+  const isFromNode = response.headers.get("Content-Type") === "application/json"; // Otherwise a proxy has answered.
+  const error = new APIError(isFromNode ? JSON.parse(text).error : { code: "unavailable", message: `HTTP status is ${response.status}` });
+  if (response.status === 401 || (response.status === 403 && token)) {
+    const hasNewToken = () => sessionStorage.getItem(TOKEN_KEY) !== token;
+    if (!hasNewToken()) await promptForToken(token ? `The token was refused: ${error.message}` : "This cluster requires a token.");
+    if (hasNewToken()) return sendOnce(path, request, signal);
+  }
+  throw error;
+}
+
+/** Returns the answer's JSON text. */
+async function send(path, request, signal) {
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await sendOnce(path, request, signal);
+    } catch (error) {
+      if (!error.isRetryable || attempt === MAX_ATTEMPTS) throw error;
+    }
+    await sleep(RETRY_DELAY_MS);
+  }
+}
+
+/** Parses a JSON object, but leaves the elements of the array under arrayKey as JSON text. */
+function parseAnswer(json, arrayKey) {
+  return Object.fromEntries(splitMembers(json).map(([key, value]) => [key, key === arrayKey ? splitElements(value) : JSON.parse(value)]));
+}
+
+/** Returns a page of path, which is "query" or "tail". Its rows are JSON text. */
+export const fetchPage = async (path, request, signal) => parseAnswer(await send(path, request, signal), "rows");
+
+/** Returns a count. The value of each bucket is JSON text. */
+export async function fetchCount(request, signal) {
+  const count = parseAnswer(await send("count", request, signal), "buckets");
+  count.buckets = count.buckets.map((json) => ({ ...JSON.parse(json), value: new Map(splitMembers(json)).get("value") }));
+  return count;
+}
+
+export const fetchCatalog = async (signal) => JSON.parse(await send("catalog", undefined, signal));

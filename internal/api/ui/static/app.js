@@ -1,0 +1,130 @@
+// The entry point. It renders the state in the URL, and restarts only the parts whose keys have changed.
+
+import { showClusterView } from "./cluster-view.js";
+import { showContextView } from "./context-view.js";
+import { showCoverageView } from "./coverage-view.js";
+import { focusList, hideDetails } from "./details.js";
+import { copyText, createElement, getElement, setChildren } from "./dom.js";
+import { showMetricsView } from "./metrics-view.js";
+import { showRowsView } from "./rows-view.js";
+import { buildRequest, fillForm, initializeForm, showFormError } from "./search-form.js";
+import { Search } from "./search.js";
+import { ROW_VIEWS, amendState, changeSearch, formatLink, formatViewLink, readState, zoomTo } from "./state.js";
+import { createStatus } from "./status.js";
+import { showTailView } from "./tail-view.js";
+import { getMax, getMin, getNow, parseTime } from "./time.js";
+import { showTraceView } from "./trace-view.js";
+
+const THEME_KEY = "tollway.theme";
+// show(container, search, state, signal) fills the container.
+const VIEWS = [
+  { label: "Rows" },
+  { name: "metrics", label: "Metrics", show: showMetricsView },
+  { name: "coverage", label: "Coverage", show: showCoverageView },
+  { name: "tail", label: "Live tail", show: showTailView },
+  { name: "trace", label: "Trace", show: showTraceView },
+  { name: "context", label: "Context", show: showContextView },
+];
+
+let search, searchLink;
+let searchController = new AbortController(), viewController = new AbortController();
+
+function startSearch(state) {
+  searchController.abort();
+  searchController = new AbortController();
+  search = undefined;
+  searchLink = formatViewLink();
+  showFormError();
+  try {
+    const request = buildRequest(state), at = state.at ? parseTime(state.at) : getNow();
+    fillForm(state, request);
+    search = new Search(request, state.order === "asc" ? "asc" : "desc", at, searchController.signal);
+    showRowsView(getElement("rows-view"), search.pager);
+    search.started.then(() => {
+      if (formatViewLink() !== searchLink) return; // The cluster page of another history entry is open.
+      // From here on the URL names the snapshot, so a reload, the back button and a colleague all get the same rows.
+      amendState({ at: state.at ?? (state.end ? at : request.end), snapshot: request.snapshot });
+      searchLink = formatViewLink();
+      renderNavigation(readState());
+    });
+  } catch (error) {
+    fillForm(state);
+    showFormError(error);
+    for (const id of ["status", "histogram", "fields", "rows-view"]) setChildren(getElement(id));
+  }
+}
+
+function renderNavigation(state) {
+  const isCluster = state.view === "cluster";
+  Object.assign(getElement("search-link"), { href: formatViewLink(), ariaCurrent: isCluster ? null : "page" });
+  Object.assign(getElement("cluster-link"), { href: formatViewLink({ view: "cluster" }), ariaCurrent: isCluster ? "page" : null });
+  setChildren(getElement("view-tabs"), VIEWS.map(({ name, label }) => {
+    const id = `${name ?? "rows"}-tab`;
+    if (name === state.view) return createElement("a", { id, href: formatLink(state), "aria-current": "page" }, label);
+    return !ROW_VIEWS.includes(name) && createElement("a", { id, href: formatViewLink({ view: name }) }, label);
+  }));
+}
+
+async function showView(view, state, signal) {
+  const container = createElement("div.view");
+  setChildren(getElement("other-view"), container);
+  getElement("rows-view").hidden = Boolean(view?.show);
+  getElement("other-view").hidden = !view?.show;
+  if (!view?.show || !search) return;
+  await search.started;
+  if (signal.aborted) return;
+  setChildren(container, createElement("p.empty", {}, "Loading…"));
+  try {
+    await view.show(container, search, state, signal);
+  } catch (error) {
+    setChildren(container, createElement("div.toolbar", {}, createStatus({ error, onRetry: render })));
+  }
+}
+
+function render() {
+  const state = readState(), isCluster = state.view === "cluster";
+  viewController.abort();
+  viewController = new AbortController();
+  document.title = [isCluster ? "Cluster" : state.query, "Tollway"].filter(Boolean).join(" · ");
+  getElement("search").hidden = isCluster;
+  getElement("cluster").hidden = !isCluster;
+  hideDetails();
+  renderNavigation(state);
+  if (isCluster) return void showClusterView(getElement("cluster"), viewController.signal);
+  if (formatViewLink() !== searchLink) startSearch(state);
+  showView(VIEWS.find((view) => view.name === state.view), state, viewController.signal);
+}
+
+function toggleTheme() {
+  const isDark = (localStorage.getItem(THEME_KEY) ?? (matchMedia("(prefers-color-scheme: dark)").matches && "dark")) === "dark";
+  localStorage.setItem(THEME_KEY, (document.documentElement.style.colorScheme = isDark ? "light" : "dark"));
+}
+
+initializeForm((fields) => {
+  const previousHash = location.hash;
+  searchLink = undefined;
+  changeSearch({ ...fields, at: undefined, snapshot: undefined });
+  if (location.hash === previousHash) render(); // An unchanged URL has no hashchange event.
+});
+getElement("zoom-out").onclick = () => {
+  if (!search) return;
+  const { start, end } = search.request, length = end - start;
+  // The range doubles around its middle, but does not extend past the snapshot's time.
+  const newEnd = getMax(end, getMin(end + length / 2n, search.snapshotTime));
+  zoomTo({ start: newEnd - 2n * length, end: newEnd });
+};
+getElement("share").onclick = () => copyText(location.href, readState().snapshot
+  ? "The link opens this view of this snapshot, until retention passes its rows." : "The search has no snapshot yet, so the link takes a new one.");
+getElement("theme").onclick = toggleTheme;
+document.documentElement.style.colorScheme = localStorage.getItem(THEME_KEY) ?? "";
+document.onkeydown = (event) => {
+  if (event.key === "Escape") hideDetails();
+  if (event.target.matches("input, textarea, select") || event.ctrlKey || event.metaKey) return;
+  if (event.key === "j") focusList();
+  if (event.key === "/") {
+    event.preventDefault();
+    getElement("query").focus();
+  }
+};
+window.onhashchange = render;
+render();

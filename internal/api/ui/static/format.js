@@ -1,0 +1,18 @@
+// Numbers for display.
+
+const integerFormat = new Intl.NumberFormat("en");
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const formatInteger = (value) => integerFormat.format(value);
+export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatPercent = (fraction) => `${100 * fraction}%`;
+
+export function formatCompact(value) {
+  const magnitude = Math.abs(value);
+  return magnitude >= 1e15 || (magnitude > 0 && magnitude < 1e-3) ? value.toExponential(1) : compactFormat.format(value);
+}
+
+export function formatBytes(bytes) {
+  const exponent = Math.min(5, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
+}

@@ -1,0 +1,91 @@
+// The pages of one query or tail that have been read so far.
+
+import { fetchPage } from "./api.js";
+import { intersectRanges, joinRanges, parseRange, parseTime } from "./time.js";
+
+// Beyond MAX_CHARACTERS of JSON the earliest rows are dropped, but MIN_ROW_COUNT rows always stay.
+const MAX_CHARACTERS = 32e6;
+const MIN_ROW_COUNT = 500;
+
+/** Returns the distinct gaps of several lists. */
+export function mergeGaps(...lists) {
+  return [...new Map(lists.flat().map((gap) => [`${gap.group} ${gap.source} ${gap.start}`, gap])).values()];
+}
+
+/** A Pager dispatches "change" when a request starts or ends, and "page" with each page as the event's detail. */
+export class Pager extends EventTarget {
+  /** The rows as JSON text. They follow droppedCount rows that are no longer held. */
+  rows = [];
+  droppedCount = 0;
+  gaps = [];
+  /** The sources that were read, by ID. Each has the range in which it served the answer. */
+  sources = new Map();
+  isSourceListTruncated = false;
+  isLoading = false;
+  hasEnded = false;
+  #characterCount = 0;
+
+  constructor(request, signal, path = "query") {
+    super();
+    Object.assign(this, { request, signal, path });
+  }
+
+  get rowCount() {
+    return this.droppedCount + this.rows.length;
+  }
+
+  /** Reads the next page, unless one is being read. A failure is stored in error, and the call can be repeated. Only a tail has wait. */
+  async loadPage(limit, wait) {
+    if (this.isLoading || this.hasEnded) return;
+    this.#update({ isLoading: true, error: undefined });
+    try {
+      this.#addPage(await fetchPage(this.path, { ...(this.cursor ? { cursor: this.cursor } : this.request), limit, wait }, this.signal));
+      this.#update({ isLoading: false });
+    } catch (error) {
+      this.#update({ isLoading: false, error });
+    }
+  }
+
+  /** Reads pages until it has rowCount rows, the query ends or a request fails. */
+  async loadRows(rowCount, pageLimit = rowCount) {
+    do await this.loadPage(Math.min(pageLimit, rowCount - this.rowCount));
+    while (!this.error && !this.hasEnded && this.rowCount < rowCount);
+  }
+
+  addRows(rows) {
+    for (const row of rows) this.#characterCount += row.length;
+    this.rows.push(...rows);
+    let dropCount = 0;
+    while (this.#characterCount > MAX_CHARACTERS && this.rows.length - dropCount > MIN_ROW_COUNT) this.#characterCount -= this.rows[dropCount++].length;
+    this.rows.splice(0, dropCount);
+    this.droppedCount += dropCount;
+  }
+
+  #update(fields) {
+    Object.assign(this, fields);
+    if (!this.signal.aborted) this.dispatchEvent(new Event("change"));
+  }
+
+  #addPage(page) {
+    this.signal.throwIfAborted();
+    this.addRows(page.rows);
+    Object.assign(this, { cursor: page.next_cursor, hasEnded: page.next_cursor === null, gaps: mergeGaps(this.gaps, page.gaps) });
+    this.snapshot ??= page.snapshot;
+    this.generation ??= page.generation;
+    if (this.path === "query") this.#addCoverage(page.coverage);
+    this.dispatchEvent(new CustomEvent("page", { detail: page }));
+  }
+
+  #addCoverage(coverage) {
+    const pageRange = parseRange(coverage);
+    this.coveredRange = joinRanges(this.coveredRange ?? pageRange, pageRange);
+    this.groups = coverage.groups;
+    this.retentionFloor = parseTime(coverage.retention_floor);
+    this.isSourceListTruncated ||= Boolean(coverage.sources_truncated);
+    for (const source of coverage.sources) {
+      const range = intersectRanges(parseRange(source), pageRange);
+      // A page also lists the sources that it scanned ahead of its last row.
+      if (range.start <= range.end) this.sources.set(source.id, { ...source, ...joinRanges(this.sources.get(source.id) ?? range, range) });
+    }
+  }
+}

@@ -1,0 +1,34 @@
+// Lexical helpers for query text. Only the server parses and validates a query.
+
+const TOKEN = new RegExp([
+  /(?<string>"[^"\\]*(?:\\.[^"\\]*)*"?)/,
+  /(?<operator>[=!]~|[!<>]?=|[<>]|:(?!\/\/))/,
+  /(?<keyword>(?:AND|OR|NOT)(?![^\s()"])|[()])/,
+  /(?<value>(?=\S)(?<=[=~<>:]\s*)[^\s()"]+)/,
+  /(?<field>[^\s()"=!<>:]+(?=\s*(?:[=<>]|![=~])|:(?!\/\/)))/,
+  /(?<word>[^\s()"]+)/,
+  /(?<space>\s+)/,
+].map((pattern) => pattern.source).join("|"), "g");
+
+/** Splits all of query into {kind, text, offset}. */
+export function tokenize(query) {
+  return [...query.matchAll(TOKEN)].map((match) => ({
+    kind: Object.keys(match.groups).find((kind) => match.groups[kind]), text: match[0], offset: match.index,
+  }));
+}
+
+/** Returns the conjunction of query and predicate. */
+export function addPredicate(query = "", predicate) {
+  if (!query.trim()) return predicate;
+  return `${tokenize(query).some((token) => token.text === "OR") ? `(${query})` : query.trim()} AND ${predicate}`;
+}
+
+/** Returns a pattern with one group that finds the query's words and substrings in a body, or undefined if it has none. */
+export function getHighlightPattern(query) {
+  const tokens = tokenize(query).filter((token) => token.kind !== "space");
+  const terms = tokens
+    .filter(({ kind }, index) => (kind === "word" || kind === "string") && ![tokens[index - 1]?.kind, tokens[index + 1]?.kind].includes("operator"))
+    .map(({ text }) => text.replace(/^"|"$/g, ""))
+    .filter((term) => term && term !== "*");
+  return terms.length > 0 ? new RegExp(`(${terms.map((term) => term.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")).join("|")})`, "i") : undefined;
+}

@@ -1,0 +1,54 @@
+// A list of rows, one line each.
+
+import { showDetails } from "./details.js";
+import { createElement } from "./dom.js";
+import { decodeText } from "./json.js";
+import { getHighlightPattern } from "./query-text.js";
+import { Row } from "./row.js";
+import { formatDuration, formatFullTime } from "./time.js";
+import { VirtualList } from "./virtual-list.js";
+
+const MAX_LINE_LENGTH = 400;
+
+/** Shortens text to one line. Control characters become their Unicode pictures. */
+function toLine(text) {
+  return text.slice(0, MAX_LINE_LENGTH).replace(/[\0-\x1f]/g, (character) => (character === "\n" ? " ↵ " : String.fromCharCode(0x2400 + character.charCodeAt(0))));
+}
+
+function getSummary(row) {
+  const measurement = row.getJSON("duration_ns") ? formatDuration(row.duration) : row.getText("value");
+  return [row.getText("name"), measurement, row.getText("body")].filter(Boolean).join("  ");
+}
+
+function createLine(row, highlightPattern) {
+  const summary = toLine(getSummary(row)), time = formatFullTime(row.time);
+  const attributes = row.fields.filter((field) => field.section === "attributes").map(({ key, json }) => `${key}=${decodeText(json)}`);
+  return createElement(`div.row.level-${row.level}`, {},
+    createElement("time", { title: time }, time.slice(5, 23)),
+    createElement("span.row-level", {}, toLine(row.getText("severity") ?? row.getText("signal"))),
+    createElement("span.row-service", { title: row.service }, toLine(row.service)),
+    createElement("span.row-summary", {},
+      createElement("bdi", {}, highlightPattern ? summary.split(highlightPattern).map((part, index) => (index % 2 ? createElement("mark", {}, part) : part)) : summary),
+      createElement("bdi.muted", {}, `  ${toLine(attributes.join(" "))}`)));
+}
+
+/** Returns a list whose items are rows as JSON text. It highlights the words of query. */
+export function createRowList(query, onNearEnd) {
+  const highlightPattern = getHighlightPattern(query);
+  return new VirtualList({
+    label: "Rows", onNearEnd,
+    renderItem: (json) => createLine(new Row(json), highlightPattern),
+    onSelect: (json) => showDetails(new Row(json)),
+  });
+}
+
+/** Keeps the items of list equal to the rows of pager. With isFollowing, a list that is scrolled to its end stays there. */
+export function bindPager(list, pager, { isFollowing } = {}) {
+  let droppedCount = 0;
+  pager.addEventListener("change", () => {
+    const removedCount = pager.droppedCount - droppedCount, wasAtEnd = list.isAtEnd;
+    droppedCount = pager.droppedCount;
+    list.setItems([...pager.rows], removedCount);
+    if (isFollowing && wasAtEnd) list.scrollToCenter(pager.rows.length);
+  });
+}

@@ -1,0 +1,75 @@
+// One search: its first page fixes a snapshot, which the histogram, the field counts and every view then share.
+
+import { fetchCount } from "./api.js";
+import { Buckets } from "./chart.js";
+import { createElement, getElement, setChildren } from "./dom.js";
+import { showFields } from "./fields.js";
+import { formatCount } from "./format.js";
+import { createHistogram } from "./histogram.js";
+import { Pager, mergeGaps } from "./pager.js";
+import { Row } from "./row.js";
+import { PAGE_LIMIT } from "./rows-view.js";
+import { queryBox, showFormError } from "./search-form.js";
+import { createStatus } from "./status.js";
+import { SECOND, floorTime, formatRange, formatTime } from "./time.js";
+
+const MAX_BUCKET_COUNT = 150;
+
+export class Search {
+  /** The answer of the count API, or {error}. It is undefined until the count has ended. */
+  #count;
+
+  /** request has the API's fields that select rows. snapshotTime is when the browser first sent it. */
+  constructor(request, order, snapshotTime, signal) {
+    Object.assign(this, { request, snapshotTime, signal, pager: new Pager({ ...request, order }, signal) });
+    this.pager.addEventListener("change", () => this.#renderStatus());
+    this.pager.addEventListener("page", ({ detail }) => this.#addSamples(detail.rows));
+    /** Resolves once request has its snapshot. */
+    this.started = new Promise((resolve) => this.pager.addEventListener("page", () => {
+      request.snapshot = this.pager.snapshot;
+      resolve();
+    }, { once: true }));
+    this.started.then(() => this.#loadCount());
+    for (const id of ["histogram", "fields"]) setChildren(getElement(id));
+    this.pager.loadPage(PAGE_LIMIT);
+  }
+
+  /** The count reads the whole range, so it finds gaps that paging has not reached. */
+  get gaps() {
+    return mergeGaps(this.pager.gaps, this.#count?.gaps ?? []);
+  }
+
+  /** Takes the fields of the first page that has rows. */
+  #addSamples(rows) {
+    if (rows.length === 0 || rows.length < this.pager.rowCount) return;
+    const samples = rows.map((json) => new Row(json));
+    queryBox.addSamples(samples);
+    this.started.then(() => showFields(samples, this.request, this.signal));
+  }
+
+  async #loadCount() {
+    const buckets = new Buckets(this.request, MAX_BUCKET_COUNT), container = getElement("histogram");
+    setChildren(container, createElement("p.empty", {}, "Counting…"));
+    const count = await fetchCount({ ...this.request, bucket: buckets.step, by: "severity" }, this.signal).catch((error) => ({ error }));
+    if (this.signal.aborted) return;
+    this.#count = count;
+    setChildren(container, count.error ? createStatus({ error: count.error, onRetry: () => this.#loadCount() }) : createHistogram(count, buckets));
+    this.pager.dispatchEvent(new Event("change")); // Its listeners also show the count's total and gaps.
+  }
+
+  #renderStatus() {
+    const { pager, request } = this;
+    const isInvalid = pager.error?.code === "invalid_request";
+    if (isInvalid) showFormError(pager.error);
+    const total = pager.hasEnded ? pager.rowCount : this.#count?.total;
+    const pendingLabel = total === undefined && (pager.coveredRange ? "No gap so far" : "Running");
+    const error = isInvalid ? new Error("The request is invalid.") : pager.error;
+    setChildren(getElement("status"), createStatus({ error, gaps: this.gaps, pendingLabel, onRetry: () => pager.loadPage(PAGE_LIMIT) },
+      error?.code === "gone" && "Run takes a new snapshot of what is still retained.",
+      total !== undefined && createElement("b", { id: "total" }, formatCount(total, "row")),
+      formatRange(request),
+      pager.retentionFloor > request.start && createElement("span.warning-text", {}, `retention starts at ${formatTime(floorTime(pager.retentionFloor, SECOND))}`),
+      pager.coveredRange && `snapshot of ${formatTime(floorTime(this.snapshotTime, SECOND))}`,
+      pager.coveredRange && `generation ${pager.generation}`));
+  }
+}
