@@ -19,10 +19,12 @@ const (
 
 // Breakdown divides a count into buckets.
 type Breakdown struct {
-	// Interval is the length of a time bucket in nanoseconds, or 0. Buckets are aligned to the Unix epoch.
-	Interval int64
+	// Interval is the length of a time bucket in nanoseconds, or 0. Buckets are aligned to the time Origin.
+	Interval, Origin int64
 	// By is a field name of the query language, or empty.
 	By string
+	// Projection, unless nil, replaces By. A bucket's Value is then the JSON of a row that has only the selected fields.
+	Projection *Projection
 }
 
 // Bucket identifies a share of a count.
@@ -64,7 +66,7 @@ func (b Breakdown) getStart(time int64) int64 {
 	if b.Interval == 0 {
 		return 0
 	}
-	offset := time % b.Interval
+	offset := (time - b.Origin) % b.Interval
 	if offset < 0 {
 		offset += b.Interval
 	}
@@ -72,7 +74,7 @@ func (b Breakdown) getStart(time int64) int64 {
 }
 
 func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) {
-	request := countRequest{Interval: b.Interval}
+	request := countRequest{Interval: b.Interval, Origin: b.Origin, Projection: b.Projection}
 	if b.By == "group" || b.By == "time" {
 		return nil, failure.Errorf(failure.InvalidRequest, "by: %[1]s is not a field; use groups or bucket, or attributes.%[1]s for an attribute", b.By)
 	}
@@ -95,7 +97,9 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 			return nil, err
 		}
 		replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*countResponse, error) {
-			return countMethod.Call(ctx, x.Endpoint, address, &countRequest{x.newSelection(sources, planned.keys), request.Interval, request.By})
+			selected := request
+			selected.Selection = x.newSelection(sources, planned.keys)
+			return countMethod.Call(ctx, x.Endpoint, address, &selected)
 		})
 		if err != nil {
 			return nil, err

@@ -22,9 +22,24 @@ const (
 var countMethod = rpc.Method[countRequest, countResponse]{Name: "query.count", Class: rpc.ClassQuery}
 
 type countRequest struct {
-	Selection selection
-	Interval  int64
-	By        *filter.Field
+	Selection        selection
+	Interval, Origin int64
+	By               *filter.Field
+	Projection       *Projection
+}
+
+// newValueEncoder returns a function that appends the Bucket.Value of a row, or nil if the count needs no field.
+func (r *countRequest) newValueEncoder() func(dst []byte, fetched row.Row) []byte {
+	if r.Projection != nil {
+		return (&projector{Projection: r.Projection}).appendJSON
+	}
+	if r.By == nil {
+		return nil
+	}
+	return func(dst []byte, fetched row.Row) []byte {
+		value, _ := r.By.GetValue(fetched) // An absent field counts as null.
+		return row.AppendValueJSON(dst, value)
+	}
 }
 
 type countResponse struct {
@@ -109,15 +124,18 @@ func (r *replica) handleCount(ctx context.Context, request *countRequest) (*coun
 }
 
 func (s *session) countSource(ctx context.Context, opened segment.Source, expression *filter.Expression, request *countRequest) (sourceTallies, error) {
-	counter := sourceCounter{breakdown: Breakdown{Interval: request.Interval}, entryIndexes: map[tallyKey]int{}, valueIndexes: map[string]int{}}
+	counter := sourceCounter{
+		breakdown: Breakdown{Interval: request.Interval, Origin: request.Origin}, appendValue: request.newValueEncoder(),
+		entryIndexes: map[tallyKey]int{}, valueIndexes: map[string]int{},
+	}
 	scan := segment.ScanRequest{
 		Filter: expression, Snapshot: &request.Selection.Snapshot, Range: request.Selection.Range, Limit: countChunkRows, Yield: s.task.Yield,
-		IsTransient: request.By == nil, // A breakdown fetches rows, and so reads each block again.
+		IsTransient: counter.appendValue == nil, // A breakdown fetches rows, and so reads each block again.
 	}
 	for !scan.Range.IsEmpty() && ctx.Err() == nil {
 		result, err := segment.Scan([]segment.Source{opened}, scan)
 		if err == nil {
-			err = counter.addMatches(opened, result.Matches, request.By, s.task.Yield)
+			err = counter.addMatches(opened, result.Matches, s.task.Yield)
 		}
 		if err != nil {
 			return sourceTallies{}, err
@@ -130,12 +148,13 @@ func (s *session) countSource(ctx context.Context, opened segment.Source, expres
 type sourceCounter struct {
 	sourceTallies
 	breakdown    Breakdown
+	appendValue  func(dst []byte, fetched row.Row) []byte
 	entryIndexes map[tallyKey]int
 	valueIndexes map[string]int
 }
 
-func (c *sourceCounter) addMatches(opened segment.Source, matches []segment.Match, by *filter.Field, yield func()) error {
-	if by == nil {
+func (c *sourceCounter) addMatches(opened segment.Source, matches []segment.Match, yield func()) error {
+	if c.appendValue == nil {
 		valueIndex := c.getValueIndex(nil)
 		for index := range matches {
 			c.addMatch(&matches[index], valueIndex)
@@ -148,8 +167,7 @@ func (c *sourceCounter) addMatches(opened segment.Source, matches []segment.Matc
 	}
 	var text []byte
 	return segment.Fetch(opened, keys, func(fetched row.Row) bool {
-		value, _ := by.GetValue(fetched) // An absent field counts as null.
-		text = row.AppendValueJSON(text[:0], value)
+		text = c.appendValue(text[:0], fetched)
 		c.addMatch(&matches[0], c.getValueIndex(text))
 		if matches = matches[1:]; len(matches)%yieldRows == 0 {
 			yield()
