@@ -1,0 +1,105 @@
+package loki
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-faster/jx"
+
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/logql"
+	"github.com/tovana/tollway/internal/query"
+)
+
+const defaultLabelRange = 6 * time.Hour
+
+func (s *server) handleLabels(ctx context.Context, r *request, data *jx.Encoder) error {
+	names, err := s.collectStrings(ctx, r, r.Form["query"], query.Projection{Resource: true}, func(labels map[string]logql.Label) []string {
+		return slices.Collect(maps.Keys(labels))
+	})
+	writeArray(data, names, data.Str)
+	return err
+}
+
+func (s *server) handleLabelValues(ctx context.Context, r *request, data *jx.Encoder) error {
+	name := r.PathValue("name")
+	values, err := s.collectStrings(ctx, r, r.Form["query"], query.Projection{Names: logql.ListFieldNames(name)}, func(labels map[string]logql.Label) []string {
+		if label, ok := labels[name]; ok {
+			return []string{label.Value}
+		}
+		return nil
+	})
+	writeArray(data, values, data.Str)
+	return err
+}
+
+func (s *server) handleSeries(ctx context.Context, r *request, data *jx.Encoder) error {
+	var encoder labelEncoder
+	selectors := slices.Concat(r.Form["match[]"], r.Form["match"])
+	labelSets, err := s.collectStrings(ctx, r, selectors, query.Projection{Resource: true}, func(labels map[string]logql.Label) []string {
+		return []string{string(encoder.encodeLabels(labels, logql.CategoryStream))}
+	})
+	writeArray(data, labelSets, data.RawStr)
+	return err
+}
+
+func writeArray(e *jx.Encoder, elements []string, writeElement func(string) bool) {
+	e.ArrStart()
+	for _, element := range elements {
+		writeElement(element)
+	}
+	e.ArrEnd()
+}
+
+// collectStrings returns the sorted, distinct strings that describe gives for the stream labels of the rows that match
+// any of selectors. It sees only the labels that projection selects.
+func (s *server) collectStrings(ctx context.Context, r *request, selectors []string, projection query.Projection, describe func(map[string]logql.Label) []string) ([]string, error) {
+	selected := query.Query{Filter: r.joinSelectors(selectors)}
+	if selected.Start, selected.End = r.getRange(defaultLabelRange); r.err != nil {
+		return nil, r.err
+	}
+	found, size := map[string]bool{}, 0
+	err := s.visitBuckets(ctx, selected, query.Breakdown{Projection: &projection}, func(entry *logql.Entry, _ int64) error {
+		maps.DeleteFunc(entry.Labels, func(_ string, label logql.Label) bool {
+			return label.Category != logql.CategoryStream || label.Value == ""
+		})
+		for _, text := range describe(entry.Labels) {
+			if !found[text] {
+				found[text], size = true, size+len(text)
+			}
+		}
+		if size > maxResponseBytes {
+			return failure.Errorf(failure.TooLarge, "labels exceed the limit of %d bytes per response; use a narrower selector", maxResponseBytes)
+		}
+		return nil
+	})
+	return slices.Sorted(maps.Keys(found)), err
+}
+
+// joinSelectors returns a filter for the rows that match any of selectors, or for all log rows if there is none.
+func (r *request) joinSelectors(selectors []string) string {
+	if selectors = slices.DeleteFunc(selectors, func(text string) bool { return text == "" }); len(selectors) == 0 {
+		selectors = []string{"{}"}
+	}
+	var joined strings.Builder
+	for _, text := range selectors {
+		parsed, err := logql.Parse(text)
+		switch {
+		case err != nil:
+			r.fail("%w", err)
+		case parsed.Pipeline == nil || parsed.Metric != nil || !parsed.Pipeline.IsFilterExact():
+			r.fail("%.100q is not a stream selector", text)
+		case joined.Len() > filter.MaxQueryLength:
+			r.fail("the %d selectors exceed the limit of %d bytes once each label is expanded to its keys", len(selectors), filter.MaxQueryLength)
+		default:
+			joined.WriteString(" OR " + parsed.Pipeline.Filter)
+			continue
+		}
+		break
+	}
+	return strings.TrimPrefix(joined.String(), " OR ")
+}

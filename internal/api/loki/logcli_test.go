@@ -1,0 +1,103 @@
+//go:build external
+
+package loki_test
+
+import (
+	"bufio"
+	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// logcli runs the real client against the fixture, through a proxy on loopback.
+type logcli struct {
+	*fixture
+	address string
+}
+
+func startLogcli(t *testing.T) logcli {
+	t.Parallel()
+	f := startFixture(t)
+	target, err := url.Parse(f.Nodes[0].URL)
+	f.check(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = f.HTTPClient.Transport
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return logcli{f, server.URL}
+}
+
+func (l logcli) newCommand(arguments ...string) *exec.Cmd {
+	return exec.CommandContext(l.Context(), "logcli", append([]string{"--addr", l.address, "--output", "raw"}, arguments...)...)
+}
+
+func (l logcli) run(arguments ...string) []string {
+	l.Helper()
+	var stderr strings.Builder
+	command := l.newCommand(arguments...)
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		l.Fatalf("logcli %q: %v\n%s", arguments, err, stderr.String())
+	}
+	return strings.Fields(string(output))
+}
+
+func (l logcli) checkFailure(expected string, arguments ...string) {
+	l.Helper()
+	if output, err := l.newCommand(arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		l.Errorf("logcli %q returned %v, expected a failure with %q:\n%s", arguments, err, expected, output)
+	}
+}
+
+func TestLogcliPagesThroughEqualTimestamps(t *testing.T) {
+	l := startLogcli(t)
+	var rows, expected []string
+	for index := range 300 { // Runs of 7 identical lines cross the boundaries of batches of 25.
+		expected = append(expected, fmt.Sprint("line-", index/7))
+		rows = append(rows, l.formatRow(time.Duration(index/7), fmt.Sprint("s", index%3), expected[index], fmt.Sprintf(`,"attributes":{"n":%d}`, index%2)))
+	}
+	l.appendRows(rows...)
+	arguments := []string{"query", `{service_name=~"s."}`, "--limit", "0", "--batch", "25"}
+	l.checkEqual("forward", l.run(append(arguments, "--forward")...), expected)
+	slices.Reverse(expected)
+	l.checkEqual("backward", l.run(arguments...), expected)
+	l.checkFailure("batch size", "query", `{service_name=~"s."}`, "--limit", "0", "--batch", "5")
+}
+
+func TestLogcliCommands(t *testing.T) {
+	l := startLogcli(t)
+	l.appendRows(l.formatRow(0, "cart", `{"status":502}`, ""), l.formatRow(1, "cart", `{"status":200}`, ""), l.formatRow(2, "auth", "plain", ""))
+	l.checkEqual("query", l.run("query", `{service_name="cart"} | json | status >= 500`), []string{`{"status":502}`})
+	l.checkEqual("labels", l.run("labels"), []string{"service_name"})
+	l.checkEqual("values", l.run("labels", "service_name"), []string{"auth", "cart"})
+	l.checkEqual("series", l.run("series", "{}"), []string{`{service_name="auth"}`, `{service_name="cart"}`})
+	for _, command := range []string{"query", "instant-query"} {
+		if output := l.run(command, `sum by (service_name) (count_over_time({} |= "status" [1h]))`); !slices.Contains(output, `"cart"`) || !slices.Contains(output, `"2"`) {
+			t.Errorf("%s printed %s, expected the count 2 for cart", command, output)
+		}
+	}
+	l.checkFailure("stage line_format is not supported", "query", `{service_name="cart"} | line_format "x"`)
+}
+
+func TestLogcliTail(t *testing.T) {
+	l := startLogcli(t)
+	l.appendRows(l.formatRow(0, "a", "history", ""))
+	command := l.newCommand("query", "--tail", `{service_name="a"}`)
+	stdout, err := command.StdoutPipe()
+	l.check(err)
+	l.check(command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The test's context kills it.
+	lines := bufio.NewScanner(stdout)
+	for _, expected := range []string{"history", "live"} {
+		lines.Scan()
+		l.checkEqual("line", lines.Text(), expected)
+		l.appendRows(l.formatRow(1, "a", "live", ""))
+	}
+}

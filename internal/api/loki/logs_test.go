@@ -1,0 +1,100 @@
+package loki_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestEntriesWithAndWithoutCategories(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(f.formatRow(0, "cart", `a="<b>"`, `,"severity":"WARN","attributes":{"http.status":502}`), f.formatRow(1, "cart", "", `,"signal":"span"`))
+		query, entryStart := `{service_name="cart"} | http_status="502" | logfmt`, `[["`+f.formatTime(0)+`","a=\"<b>\""`
+		f.checkEqual("flat labels", f.getData("query_range", "query", query), `{"resultType":"streams","result":[{"stream":`+
+			`{"a":"<b>","detected_level":"warn","http_status":"502","service_name":"cart","severity_text":"WARN"},"values":`+entryStart+`]]}]}`)
+		f.header.Set("X-Loki-Response-Encoding-Flags", "categorize-labels")
+		f.checkEqual("categorized labels", f.getData("query_range", "query", query),
+			`{"encodingFlags":["categorize-labels"],"resultType":"streams","result":[{"stream":{"service_name":"cart"},"values":`+entryStart+
+				`,{"structuredMetadata":{"detected_level":"warn","http_status":"502","severity_text":"WARN"},"parsed":{"a":"<b>"}}]]}]}`)
+		f.checkEqual("lines of all signals", len(f.getLines("{}")), 1)
+	})
+}
+
+func TestRangeIsHalfOpenInEverySpelling(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(f.formatRow(-1, "a", "before", ""), f.formatRow(0, "a", "first", ""), f.formatRow(time.Second-1, "a", "last", ""), f.formatRow(time.Second, "a", "after", ""))
+		seconds, end := f.origin.Unix(), f.origin.Add(time.Second)
+		for _, parameters := range [][]string{
+			{"start", f.formatTime(0), "end", f.formatTime(time.Second)},
+			{"start", fmt.Sprint(seconds), "end", fmt.Sprint(seconds + 1)},
+			{"start", f.origin.Format(time.RFC3339), "end", end.In(time.FixedZone("", 7200)).Format(time.RFC3339Nano)},
+			{"since", "1s", "end", fmt.Sprint(seconds+1, ".000"), "interval", "0.000000"},
+		} {
+			f.checkEqual(fmt.Sprint(parameters), f.getLines("{}", append(parameters, "direction", "FORWARD")...), []string{"first", "last"})
+		}
+		f.checkEqual("default range and direction", f.getLines("{}", "limit", "2"), []string{"after", "last"})
+	})
+}
+
+func TestLimitFinishesLastTimestamp(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(f.formatRow(0, "a", "n=0", ""), strings.Repeat(f.formatRow(1, "a", "n=1", "")+f.formatRow(1, "a", "skipped", ""), 50), f.formatRow(2, "a", "n=2", ""))
+		for _, query := range []string{`{} |= "n="`, `{} | logfmt | n >= 0`} {
+			for _, direction := range []string{"forward", "backward"} {
+				for limit, expected := range map[string]int{"1": 1, "2": 51, "51": 51, "52": 52} {
+					f.checkEqual(query+direction+limit, len(f.getLines(query, "limit", limit, "direction", direction)), expected)
+				}
+			}
+		}
+		f.appendRows(strings.Repeat(f.formatRow(3, "a", "tie", ""), 10_002))
+		f.checkEqual("entries at the cap", len(f.getLines("{}", "limit", "2")), 10_002)
+		f.checkError(http.StatusRequestEntityTooLarge, "more than 10000 entries past the limit", "query_range", "query", "{}", "limit", "1")
+	})
+}
+
+func TestResponseSizeIsBounded(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		for index := range time.Duration(7) {
+			f.appendRows(strings.Replace(f.formatRow(index, "a", "X", ""), "X", strings.Repeat(`\u0001`, 900_000), 1))
+		}
+		f.checkError(http.StatusRequestEntityTooLarge, "use a lower limit", "query_range", "query", "{}")
+	})
+}
+
+func TestBadParametersAreNamed(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		for expected, parameters := range map[string][]string{
+			"column 1":                 {"query_range"},
+			"stage pattern":            {"query_range", "query", `{} | pattern "<a>"`},
+			`limit is "10001"`:         {"query_range", "query", "{}", "limit", "10001"},
+			`direction is "up"`:        {"query_range", "query", "{}", "direction", "up"},
+			`interval is "10"`:         {"query_range", "query", "{}", "interval", "10"},
+			`start is "yesterday"`:     {"query_range", "query", "{}", "start", "yesterday"},
+			"start is 1s after end":    {"labels", "start", "2", "end", "1"},
+			`step: "0s"`:               {"query_range", "query", "vector(1)", "step", "0"},
+			"limit of 11000":           {"query_range", "query", "vector(1)", "step", "1ns", "start", "0", "end", strings.Repeat("9", 30)},
+			"needs a time range":       {"query", "query", "{}"},
+			"is not a stream selector": {"series", "match[]", "{} | json"},
+			"a tail needs a log query": {"tail", "query", "rate({}[1m])"},
+		} {
+			f.checkError(http.StatusBadRequest, expected, parameters[0], parameters[1:]...)
+		}
+	})
+}
+
+func TestUnreadableRowsAreErrors(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(f.formatRow(0, "a", "line", ""))
+		f.Nodes[1].Crash()
+		f.checkEqual("lines with one node down", f.getLines("{}"), []string{"line"})
+		f.Nodes[2].Crash()
+		for _, parameters := range [][]string{
+			{"query_range", "query", "{}"}, {"query_range", "query", "sum(rate({}[1m]))"}, {"query", "query", "rate({}[1h])"},
+			{"labels"}, {"label/service_name/values"}, {"series"}, {"tail", "query", "{}"},
+		} {
+			f.checkError(http.StatusServiceUnavailable, "", parameters[0], parameters[1:]...)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package loki
+
+import (
+	"cmp"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tovana/tollway/internal/api/jsonl"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/logql"
+	"github.com/tovana/tollway/internal/query"
+)
+
+const (
+	defaultLimit = 100
+	maxFormBytes = 1 << 20
+	// maxTime, in the year 2116, is where times saturate, so that adding a duration cannot overflow.
+	maxTime = 1 << 62
+)
+
+// secondsPattern matches the numbers that are seconds and not nanoseconds.
+var secondsPattern = regexp.MustCompile(`^\d{1,10}(\.\d*)?$`)
+
+// request reads parameters, and keeps the first error.
+type request struct {
+	*http.Request
+	now int64
+	err error
+}
+
+func readRequest(w http.ResponseWriter, r *http.Request) (*request, error) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if err := r.ParseForm(); err != nil {
+		return nil, failure.Errorf(failure.InvalidRequest, "parameters are not a URL-encoded form of at most %d bytes: %w", maxFormBytes, err)
+	}
+	return &request{Request: r, now: time.Now().UnixNano()}, nil
+}
+
+func (r *request) fail(format string, args ...any) {
+	r.err = cmp.Or(r.err, failure.Errorf(failure.InvalidRequest, format, args...))
+}
+
+func (r *request) getQuery() *logql.Query {
+	parsed, err := logql.Parse(r.Form.Get("query"))
+	r.err = cmp.Or(r.err, err)
+	return parsed
+}
+
+func (r *request) getTime(name string, defaultTime int64) int64 {
+	text := r.Form.Get(name)
+	if text == "" {
+		return defaultTime
+	}
+	if secondsPattern.MatchString(text) {
+		seconds, fraction, _ := strings.Cut(text, ".")
+		text = seconds + (fraction + "000000000")[:9]
+	}
+	parsed, err := jsonl.ParseBound([]byte(text))
+	if err != nil {
+		r.fail("%s is %.40q, expected Unix nanoseconds, Unix seconds or RFC 3339", name, text)
+	}
+	return min(max(parsed, 0), maxTime)
+}
+
+func (r *request) getDuration(name string, defaultDuration time.Duration) time.Duration {
+	text := r.Form.Get(name)
+	if text == "" {
+		return defaultDuration
+	}
+	if secondsPattern.MatchString(text) {
+		text += "s"
+	}
+	duration, err := logql.ParseDuration(text)
+	if err != nil {
+		r.fail("%s: %w", name, err)
+	}
+	return duration
+}
+
+func (r *request) getRange(defaultSince time.Duration) (start, end int64) {
+	end = r.getTime("end", r.now)
+	if start = r.getTime("start", min(end, r.now)-int64(r.getDuration("since", defaultSince))); start > end {
+		r.fail("start is %s after end", time.Duration(start-end))
+	}
+	return start, end
+}
+
+func (r *request) getLimit() int {
+	text := cmp.Or(r.Form.Get("limit"), strconv.Itoa(defaultLimit))
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > query.MaxLimit {
+		r.fail("limit is %.40q, expected 1 to %d", text, query.MaxLimit)
+	}
+	return limit
+}
+
+func (r *request) isDescending() bool {
+	direction := strings.ToLower(cmp.Or(r.Form.Get("direction"), "backward"))
+	if direction != "backward" && direction != "forward" {
+		r.fail(`direction is %.40q, expected "forward" or "backward"`, direction)
+	}
+	return direction == "backward"
+}
+
+// refuseNonZero fails if a parameter that would change the answer, and is not implemented, is set.
+func (r *request) refuseNonZero(name string) {
+	if text := r.Form.Get(name); strings.Trim(text, "0.s") != "" {
+		r.fail("%s is %.40q, but only 0 is supported", name, text)
+	}
+}
+
+func (r *request) isCategorized() bool {
+	return strings.Contains(r.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeFlag)
+}

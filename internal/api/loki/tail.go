@@ -1,0 +1,136 @@
+package loki
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-faster/jx"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/logql"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	maxTails = 32
+	// messageSize is the size from which a tail sends its entries without waiting for the end of a page.
+	messageSize = 1 << 20
+	// overloadDelay is the pause before a refused poll is repeated.
+	overloadDelay = time.Second
+	// maxCloseReasonLength is the WebSocket protocol's limit.
+	maxCloseReasonLength = 123
+)
+
+// tail sends the entries of one query to a WebSocket.
+type tail struct {
+	*server
+	connection *websocket.Conn
+	pipeline   *logql.Pipeline
+	streams    *streamSet
+}
+
+func (s *server) serveTail(w http.ResponseWriter, r *request) error {
+	parsed, limit := r.getQuery(), r.getLimit()
+	start, _ := r.getRange(time.Hour)
+	if r.err != nil {
+		return r.err
+	}
+	if parsed.Pipeline == nil || parsed.Metric != nil {
+		return failure.Errorf(failure.InvalidRequest, "a tail needs a log query")
+	}
+	if !s.tailSlots.TryAcquire(1) {
+		return failure.Errorf(failure.Overloaded, "this node serves the limit of %d Loki tails", maxTails)
+	}
+	defer s.tailSlots.Release(1)
+	selected := query.Query{Filter: parsed.Pipeline.Filter, Start: start, End: math.MaxInt64}
+	historyStart, err := s.findHistoryStart(r.Context(), &selected, parsed.Pipeline, limit)
+	if err != nil {
+		return err
+	}
+	connection, err := websocket.Accept(w, r.Request, nil)
+	if err != nil {
+		return nil // Accept has answered.
+	}
+	t := tail{s, connection, parsed.Pipeline, newStreamSet(r.isCategorized())}
+	err = t.sendEntries(connection.CloseRead(r.Context()), selected, historyStart)
+	reason := fmt.Sprint(err)
+	_ = connection.Close(websocket.StatusInternalError, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonLength)], "")) // The client can be gone.
+	return nil
+}
+
+// findHistoryStart returns the earliest time of the newest limit entries, and sets selected.Snapshot.
+func (s *server) findHistoryStart(ctx context.Context, selected *query.Query, pipeline *logql.Pipeline, limit int) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	newest, start := *selected, selected.End
+	newest.Descending = true
+	err := s.scanEntries(ctx, &newest, limit, func(int64) bool { return limit > 0 }, func(entry *logql.Entry) error {
+		if pipeline.Process(entry) {
+			start, limit = entry.Time, limit-1
+		}
+		return nil
+	})
+	selected.Snapshot = newest.Snapshot
+	return start, err
+}
+
+// sendEntries sends the snapshot's entries from historyStart on, and then every later commit. It ends only with an error.
+func (t *tail) sendEntries(ctx context.Context, selected query.Query, historyStart int64) error {
+	addEntry := func(entry *logql.Entry) error {
+		if !t.pipeline.Process(entry) {
+			return nil
+		}
+		if err := t.streams.addEntry(entry); err != nil || t.streams.size < messageSize {
+			return err
+		}
+		return t.flushEntries(ctx)
+	}
+	history := selected
+	history.Start = historyStart
+	if err := t.scanEntries(ctx, &history, query.DefaultLimit, isAnyTime, addEntry); err != nil {
+		return err
+	}
+	page, err := t.engine.StartTail(ctx, selected)
+	for reader := logql.NewRowReader(); err == nil; page, err = t.pollTail(ctx, page.NextCursor) {
+		if err := visitPage(page, reader, isAnyTime, addEntry); err != nil {
+			return err
+		}
+		if err := t.flushEntries(ctx); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (t *tail) pollTail(ctx context.Context, cursor string) (*query.Page, error) {
+	for t.member.Current().GetNode(t.engine.Self).State != catalog.NodeStopping {
+		page, err := t.engine.ContinueTail(ctx, cursor, query.DefaultLimit, query.DefaultTailWait)
+		if failure.GetCode(err) != failure.Overloaded || !schedule.Sleep(ctx, overloadDelay) {
+			return page, err
+		}
+	}
+	return nil, failure.Errorf(failure.Unavailable, "node is stopping")
+}
+
+// flushEntries sends the collected entries, if there are any.
+func (t *tail) flushEntries(ctx context.Context) error {
+	if t.streams.entryCount == 0 {
+		return nil
+	}
+	var message jx.Encoder
+	message.Obj(func(e *jx.Encoder) {
+		t.streams.writeFlags(e)
+		e.Field("streams", func(e *jx.Encoder) { e.Arr(t.streams.writeStreams) })
+	})
+	t.streams = newStreamSet(t.streams.isCategorized)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return t.connection.Write(ctx, websocket.MessageText, message.Bytes())
+}

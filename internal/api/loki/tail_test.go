@@ -1,0 +1,54 @@
+package loki_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+)
+
+func (f *fixture) openTail(parameters ...string) *websocket.Conn {
+	connection, _, err := websocket.Dial(f.Context(), f.Nodes[0].URL+formatPath("tail", parameters...), &websocket.DialOptions{HTTPClient: f.HTTPClient}) //nolint:bodyclose // Dial closes it.
+	f.check(err)
+	f.Cleanup(func() { _ = connection.CloseNow() }) // The server can have closed it.
+	return connection
+}
+
+func (f *fixture) readMessage(connection *websocket.Conn) ([]string, error) {
+	var message struct{ Streams []stream }
+	err := wsjson.Read(f.Context(), connection, &message)
+	return listLines(message.Streams), err
+}
+
+func TestTailSendsHistoryThenEveryCommit(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(f.formatRow(1, "a", "n=1", ""), f.formatRow(2, "a", "n=2", ""), f.formatRow(3, "a", "n=3", ""), f.formatRow(4, "a", "other", ""))
+		connection := f.openTail("query", `{service_name="a"} | logfmt | n > 0 | drop n`, "limit", "2")
+		checkMessage := func(description string, expected ...string) {
+			lines, err := f.readMessage(connection)
+			f.check(err)
+			f.checkEqual(description, lines, expected)
+		}
+		f.appendRows(f.formatRow(0, "a", "n=4 ", ""), f.formatRow(5, "b", "n=5", ""))
+		checkMessage("history", "n=2", "n=3")
+		checkMessage("late row", "n=4 ")
+		time.Sleep(3 * time.Minute) // Longer than every timeout of a request.
+		f.appendRows(f.formatRow(6, "a", "n=6", ""))
+		checkMessage("row after publication", "n=6")
+
+		f.Nodes[1].Crash()
+		f.Nodes[2].Crash()
+		_, err := f.readMessage(connection)
+		f.checkEqual("close status without a quorum", websocket.CloseStatus(err), websocket.StatusInternalError)
+	})
+}
+
+func TestTailEndsWhenNodeStops(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		connection := f.openTail("query", "{}")
+		f.Nodes[0].Stop()
+		_, err := f.readMessage(connection)
+		f.checkEqual("close status", websocket.CloseStatus(err), websocket.StatusInternalError)
+	})
+}

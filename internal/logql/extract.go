@@ -1,0 +1,117 @@
+package logql
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-faster/jx"
+)
+
+// Limits on the labels of an entry. Without them, flattening nested JSON takes memory quadratic in the line's length.
+const (
+	maxNameLength = 1024
+	maxLabelCount = 10_000
+)
+
+// extractStage adds the labels that it finds in the line.
+type extractStage struct {
+	errorKind string
+	extract   func(entry *Entry) error
+}
+
+var extractStages = map[string]extractStage{"json": {"JSONParserErr", extractJSON}, "logfmt": {"LogfmtParserErr", extractLogfmt}}
+
+func (s extractStage) process(entry *Entry) bool {
+	if err := s.extract(entry); err != nil {
+		entry.setError(s.errorKind, err)
+	}
+	return true
+}
+
+func addParsedLabel(entry *Entry, key, value string) error {
+	if len(entry.Labels) >= maxLabelCount {
+		return fmt.Errorf("line exceeds the limit of %d labels", maxLabelCount)
+	}
+	name := strings.Map(func(character rune) rune {
+		if isNameCharacter(character) {
+			return character
+		}
+		return '_'
+	}, key)
+	if name != "" && isDigit(rune(name[0])) {
+		name = "_" + name
+	}
+	if name != "" && value != "" {
+		entry.addLabel(name, Label{value, CategoryParsed})
+	}
+	return nil
+}
+
+func extractJSON(entry *Entry) error {
+	decoder := jx.DecodeStr(entry.Line)
+	if decoder.Next() != jx.Object {
+		return errors.New("line is not a JSON object")
+	}
+	return extractObject(entry, decoder, "")
+}
+
+// extractObject joins the keys of nested objects with underscores, and skips arrays.
+func extractObject(entry *Entry, decoder *jx.Decoder, prefix string) error {
+	var cause error // The decoder would add a prefix to the message at each level.
+	err := decoder.Obj(func(decoder *jx.Decoder, key string) error {
+		switch key = prefix + key; {
+		case len(key) > maxNameLength:
+			cause = fmt.Errorf("flattened key exceeds the limit of %d bytes", maxNameLength)
+		case decoder.Next() == jx.Object:
+			cause = extractObject(entry, decoder, key+"_")
+		case decoder.Next() == jx.Array:
+			cause = decoder.Skip()
+		default:
+			var value string
+			if value, cause = readText(decoder); cause == nil {
+				cause = addParsedLabel(entry, key, value)
+			}
+		}
+		return cause
+	})
+	return cmp.Or(cause, err)
+}
+
+// extractLogfmt skips malformed pairs, where go-logfmt would stop at the first.
+func extractLogfmt(entry *Entry) error {
+	isSpace := func(character rune) bool { return character <= ' ' }
+	for rest := entry.Line; rest != ""; rest = strings.TrimLeftFunc(rest, isSpace) {
+		pair := rest
+		if end := strings.IndexFunc(rest, isSpace); end >= 0 {
+			pair = rest[:end]
+		}
+		key, value, _ := strings.Cut(pair, "=")
+		isValid := !strings.ContainsAny(value, `="`)
+		if strings.HasPrefix(value, `"`) {
+			quoted := cutQuoted(rest[len(key)+1:])
+			pair, isValid = rest[:len(key)+1+len(quoted)], json.Unmarshal([]byte(quoted), &value) == nil
+		}
+		if rest = rest[len(pair):]; isValid && !strings.Contains(key, `"`) {
+			if err := addParsedLabel(entry, key, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cutQuoted returns the double-quoted string that starts text, or all of text if the string is not closed.
+func cutQuoted(text string) string {
+	for index := 1; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			return text[:index+1]
+		}
+	}
+	return text
+}

@@ -1,0 +1,253 @@
+package logql
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/tovana/tollway/internal/api/jsonl"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
+)
+
+func readEntry(t testing.TB, encoded string) *Entry {
+	t.Helper()
+	entry, err := NewRowReader().ReadEntry([]byte(encoded))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return entry
+}
+
+// formatLabels writes each label as NAME=VALUE, after the initial of its category.
+func formatLabels(entry *Entry) string {
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(entry.Labels)) {
+		if label := entry.Labels[name]; name != ErrorDetailsLabel && label.Value != unknownLevel {
+			pairs = append(pairs, fmt.Sprintf("%c:%s=%s", "smp"[label.Category], name, label.Value))
+		}
+	}
+	return strings.Join(pairs, " ")
+}
+
+func TestLabelsOfEntries(t *testing.T) {
+	withBody := func(line string) string { return `{"resource":{"a":"r"},"body":` + strconv.Quote(line) + `}` }
+	for _, test := range []struct{ stages, row, expected string }{
+		{"", `{"resource":{"a.b":1,"x-y":[1]},"attributes":{"a_b":2.0,"trace_id":"z"},"severity":"WARN2","trace_id":"0a"}`,
+			"s:U__x_2d_y=[1] s:a_b=1 m:a_b_extracted=2.0 m:detected_level=warn m:severity_text=WARN2 m:trace_id=0a m:trace_id_extracted=z"},
+		{"| json", withBody(`{"a":1,"b.c":{"d":"\u00e9"},"list":[1],"none":null,"1":true,"b_c_d":"later"}`), "p:_1=true s:a=r p:a_extracted=1 p:b_c_d=é"},
+		{"| json | drop a", `{"resource":{"a":"r"},"body":{"b":{"c":2}}}`, "p:b_c=2"},
+		{"| json", withBody(`plain`), "p:__error__=JSONParserErr s:a=r"},
+		{"| json", withBody(`{"b":1,`), "p:__error__=JSONParserErr s:a=r p:b=1"},
+		{"| json", withBody(strings.Repeat(`{"b":`, 5000)), "p:__error__=JSONParserErr s:a=r"},
+		{"| json | drop __error__", withBody(`plain`), "s:a=r"},
+		{"| logfmt", withBody(` b=1 =x c=d=e f"g=h flag empty= i="j \"k\"" l.m=n a=o p="open`), `s:a=r p:a_extracted=o p:b=1 p:i=j "k" p:l_m=n`},
+		{"| logfmt | b > 1s", withBody(`b=1500ms`), "s:a=r p:b=1500ms"},
+		{"| logfmt | b > 1s", withBody(`b=900ms`), "discarded"},
+		{"| logfmt | b >= -1.5, b != 2", withBody(`b=1e1`), "s:a=r p:b=1e1"},
+		{"| logfmt | b != 2", withBody(`c=1`), "discarded"},
+		{"| logfmt | b == 2", withBody(`b=two`), "p:__error__=LabelFilterErr s:a=r p:b=two"},
+		{`| logfmt | b == 2 | __error__=""`, withBody(`b=two`), "discarded"},
+		{`| logfmt | b=~"t|x"`, withBody(`b=two`), "discarded"},
+		{`| logfmt | (b="1" or b="two") c=""`, withBody(`b=two`), "s:a=r p:b=two"},
+	} {
+		entry, actual := readEntry(t, test.row), "discarded"
+		if mustParse(t, "{}"+test.stages).Pipeline.Process(entry) {
+			actual = formatLabels(entry)
+		}
+		if actual != test.expected {
+			t.Errorf("%s on %.100s gives %s, expected %s", test.stages, test.row, actual, test.expected)
+		}
+	}
+}
+
+func TestOnlyParsersAndComparisonsRunAtCoordinator(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`{a=~"b.*"} |= "c" !~ "d" or "e" | f!="g" or detected_level="error" | drop __error__`: true,
+		`{a="b"} | json`: false, `{a="b"} | c > 1`: false, `{a="b"} | drop c | c=""`: false,
+	} {
+		if actual := mustParse(t, text).Pipeline.IsFilterExact(); actual != expected {
+			t.Errorf("IsFilterExact of %s is %t, expected %t", text, actual, expected)
+		}
+	}
+}
+
+func FuzzLabelName(f *testing.F) {
+	for _, key := range []string{"", "a", "a.b_c", "1a", "a:b", "U__a", "U..a", "a.b.c.d.e.f.g", "app.kubernetes.io/name", "é_\U0001F600", "a-"} {
+		f.Add(key)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		if !utf8.ValidString(key) || strings.ContainsFunc(key, func(character rune) bool { return character >= 0x100000 }) {
+			t.Skip("the escapes of invalid bytes do not map back, so a filter on such a key is an error")
+		}
+		name := getLabelName(key)
+		if _, err := Parse("{" + name + `=""}`); err != nil && len(key) < 100 || !slices.Contains(listKeys(name), key) {
+			t.Errorf("key %q has the name %q, which maps back to %q and parses with the error %v", key, name, listKeys(name), err)
+		}
+	})
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// storedRow is a row in the forms that a replica and the coordinator see.
+type storedRow struct {
+	row.Row
+	encoded string
+}
+
+func generateRows(t testing.TB, count int) (rows []storedRow) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateMembers := func(keys ...string) string {
+		var members []string
+		for _, key := range keys {
+			if random.IntN(2) == 0 {
+				members = append(members, fmt.Sprintf("%q:%s", key, pick(random, `"x"`, `"x"`, `"xy"`, `"X"`, `""`, `null`, `5`, `5.0`, `"5"`, `"1e1"`, `-7`,
+					`"2s"`, `true`, `["x"]`, `{"x":5}`, `{"$bytes":"eA=="}`, `{"$float":"NaN"}`, `"x\ny"`, `"c=x d=5"`, `"{\"c\":\"\\u0078\",\"a\":5}"`)))
+			}
+		}
+		return strings.Join(members, ",")
+	}
+	var lines strings.Builder
+	for range count {
+		fmt.Fprintf(&lines, `{"resource":{%s},"attributes":{%s}%s%s%s}`+"\n", generateMembers("a", pick(random, "b.c", "b_c"), "x-y"),
+			generateMembers("a", "b.c", "c", "trace_id", "detected_level"), strings.TrimSuffix(","+generateMembers("body"), ","),
+			pick(random, "", `,"severity":"ERROR2"`, `,"severity":"Warning"`, `,"severity":"x"`), pick(random, "", `,"trace_id":"0A"`))
+	}
+	var request row.Request
+	request.Reset(row.RequestOptions{GroupCount: 1})
+	if err := jsonl.Decode([]byte(lines.String()), &request); err != nil {
+		t.Fatal(err)
+	}
+	for group, encoded := range request.EncodeBatches() {
+		var batch row.Batch
+		if err := batch.Decode(encoded); err != nil {
+			t.Fatal(err)
+		}
+		for index := range batch.Rows {
+			rows = append(rows, storedRow{batch.GetRow(index), string(row.AppendJSON(nil, group, batch.GetRow(index)))})
+		}
+	}
+	return rows
+}
+
+func generateQuery(random *rand.Rand) string {
+	generateMatcher := func() string {
+		name := pick(random, "a", "b_c", "c", "d", "U__x_2d_y", "a_extracted", "trace_id", "detected_level", "severity_text", "__error__")
+		if random.IntN(2) == 0 {
+			return name + pick(random, "=~", "!~") + strconv.Quote(pick(random, "x", "x|5", ".*", ".+", "x?", "(?i)X.*", `\[.*`, "error|unknown", "0A"))
+		}
+		return name + pick(random, "=", "!=") + strconv.Quote(pick(random, "x", "x", "", "5", "5.0", `["x"]`, "null", "0a", "0A", "warn", "unknown"))
+	}
+	generateCondition := func() string {
+		comparison := pick(random, "a", "b_c", "c", "detected_level") + pick(random, ">", ">=", "<", "<=", "=", "!=") + pick(random, "5", "-7", "6.5", "1s")
+		return pick(random, generateMatcher(), generateMatcher(), comparison)
+	}
+	text := "{" + pick(random, "", generateMatcher()) + "}"
+	for range 1 + random.IntN(3) {
+		text += pick(random, " | json", " | logfmt", " | drop a, c", " | "+generateCondition(), " | "+generateCondition(),
+			" | "+generateCondition()+pick(random, " or ", " and ")+generateCondition(),
+			pick(random, " |= ", " != ")+pick(random, `"x"`, `""`, `"\"x\":5"`, `"5" or "y"`, `"null"`),
+			pick(random, " |~ ", " !~ ")+pick(random, `"^x$"`, `"^$"`, `"^\\{"`, `"x.y" or "5"`))
+	}
+	return text
+}
+
+// evaluateReference runs every part of the parsed query on the entry, with no translation.
+func evaluateReference(p *parser, entry *Entry) bool {
+	for _, m := range p.selector {
+		label := entry.Labels[m.name]
+		if label.Category != CategoryStream {
+			label.Value = ""
+		}
+		if m.matchesValue(label.Value) == m.isNegated {
+			return false
+		}
+	}
+	for _, next := range p.stages {
+		if lines, ok := next.(lineFilter); !ok && !next.(stage).process(entry) || ok && lines.isNegated == slices.ContainsFunc(lines.operands, func(operand string) bool {
+			return !lines.isRegex && strings.Contains(entry.Line, operand) || lines.isRegex && regexp.MustCompile(operand).MatchString(entry.Line)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkTranslation compares the filter and the remaining stages with the reference, and returns the number of kept rows.
+func checkTranslation(t *testing.T, text string, rows []storedRow) (keptCount int) {
+	var p parser
+	parsed, err := p.parseText(text)
+	if err != nil && failure.GetCode(err) != failure.InvalidRequest {
+		t.Fatalf("error %v of %q is not an invalid request", err, text)
+	}
+	if err != nil || parsed.Pipeline == nil {
+		return 0
+	}
+	expression, err := filter.Parse(parsed.Pipeline.Filter)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, stored := range rows {
+		expected, actual := readEntry(t, stored.encoded), readEntry(t, stored.encoded)
+		isExpected, isKept := evaluateReference(&p, expected), expression.MatchesRow(stored.Row) && parsed.Pipeline.Process(actual)
+		if isKept != isExpected || isKept && !maps.Equal(actual.Labels, expected.Labels) {
+			t.Fatalf("%s on %s gives %t with %v, expected %t with %v; the filter is %s",
+				text, stored.encoded, isKept, actual.Labels, isExpected, expected.Labels, parsed.Pipeline.Filter)
+		}
+		if isKept {
+			keptCount++
+		}
+	}
+	return keptCount
+}
+
+func TestTranslationEqualsReference(t *testing.T) {
+	const queryCount = 1000
+	random, rows, selectiveCount := rand.New(rand.NewPCG(3, 4)), generateRows(t, 100), 0
+	for range queryCount {
+		text := generateQuery(random)
+		mustParse(t, text)
+		if keptCount := checkTranslation(t, text, rows); keptCount > 0 && keptCount < len(rows) {
+			selectiveCount++
+		}
+	}
+	if selectiveCount < queryCount/3 {
+		t.Errorf("only %d of %d queries kept some rows and discarded others", selectiveCount, queryCount)
+	}
+}
+
+func FuzzQuery(f *testing.F) {
+	random, rows := rand.New(rand.NewPCG(5, 6)), generateRows(f, 20)
+	for range 50 {
+		f.Add(generateQuery(random))
+	}
+	for text := range invalidQueries {
+		f.Add(text[:min(len(text), 100)])
+	}
+	f.Fuzz(func(t *testing.T, text string) { checkTranslation(t, text, rows) })
+}
+
+func FuzzExtract(f *testing.F) {
+	f.Add(`{"a":{"b":[1],"c":"\u00e9"}}`)
+	f.Add(`a=1 b="c \" d" =e f="`)
+	f.Fuzz(func(t *testing.T, line string) {
+		entry := &Entry{Line: line, Labels: map[string]Label{}}
+		for _, extract := range extractStages {
+			extract.process(entry)
+		}
+		for name := range entry.Labels {
+			if !model.LegacyValidation.IsValidLabelName(name) {
+				t.Errorf("line %q gives the invalid label name %q", line, name)
+			}
+		}
+	})
+}

@@ -1,0 +1,50 @@
+// Package logql implements the subset of LogQL in docs/loki.md. It translates a query to a filter that runs at the
+// replicas, and evaluates the stages that the filter language cannot express.
+package logql
+
+import (
+	"slices"
+	"time"
+)
+
+// Query is a log query, a metric query or a constant vector.
+type Query struct {
+	// Pipeline is nil for a constant vector, whose value is Constant.
+	Pipeline *Pipeline
+	Constant float64
+	// Metric is nil unless the query counts the entries of Pipeline.
+	Metric *Metric
+}
+
+// Metric is count_over_time or rate, with an optional sum.
+type Metric struct {
+	Range  time.Duration
+	IsRate bool
+	// IsSum selects one series per combination of the labels in By, instead of one per complete label set.
+	IsSum bool
+	By    []string
+}
+
+// Pipeline is a stream selector and its stages.
+type Pipeline struct {
+	// Filter is in Tollway's query language. It matches every row whose entry Process keeps.
+	Filter string
+	// stages holds what Filter does not fully express.
+	stages []stage
+}
+
+// stage can change an entry's labels, and reports whether to keep the entry.
+type stage interface{ process(entry *Entry) bool }
+
+// Process runs the remaining stages on the entry of a row that matches Filter, and reports whether to keep it.
+func (p *Pipeline) Process(entry *Entry) bool {
+	return !slices.ContainsFunc(p.stages, func(s stage) bool { return !s.process(entry) })
+}
+
+// IsFilterExact reports whether Process keeps every entry and adds no label.
+func (p *Pipeline) IsFilterExact() bool {
+	return !slices.ContainsFunc(p.stages, func(s stage) bool {
+		_, isDrop := s.(dropStage)
+		return !isDrop
+	})
+}

@@ -1,0 +1,121 @@
+package logql
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tovana/tollway/internal/failure"
+)
+
+// symbols lists the tokens of two punctuation characters.
+var symbols = []string{"|=", "|~", "|>", "!=", "!~", "!>", "=~", "==", ">=", "<=", "--"}
+
+// scanner splits a query into tokens. After the first error, the token is always empty, as it is at the end.
+type scanner struct {
+	query string
+	// token is the current token, and starts at offset.
+	token  string
+	offset int
+	err    error
+}
+
+func (s *scanner) fail(format string, args ...any) {
+	if s.err == nil {
+		column := utf8.RuneCountInString(s.query[:s.offset]) + 1
+		s.err = failure.Errorf(failure.InvalidRequest, "LogQL: column %d: %s", column, fmt.Sprintf(format, args...))
+	}
+	s.token, s.offset = "", len(s.query)
+}
+
+func (s *scanner) failExpectation(expected string) {
+	if s.token == "" {
+		s.fail("expected %s, found the end of the query", expected)
+	}
+	s.fail("%.40q is invalid or not supported here; expected %s", s.token, expected)
+}
+
+// advance returns the current token and moves to the next.
+func (s *scanner) advance() (previous string) {
+	rest := s.query[s.offset+len(s.token):]
+	for {
+		if rest = strings.TrimLeftFunc(rest, isSpace); !strings.HasPrefix(rest, "#") {
+			break
+		}
+		_, rest, _ = strings.Cut(rest, "\n")
+	}
+	previous, s.token, s.offset = s.token, cutToken(rest), len(s.query)-len(rest)
+	return previous
+}
+
+func isSpace(character rune) bool { return unicode.IsSpace(character) || character == '\uFEFF' }
+
+// cutToken returns the token that starts text. Dots are part of a word, so that a number or duration is one token.
+func cutToken(text string) string {
+	rest := strings.TrimLeftFunc(text, func(character rune) bool {
+		return isNameCharacter(character) || character == '.' || character == 'µ'
+	})
+	switch {
+	case len(rest) < len(text) || text == "":
+		return text[:len(text)-len(rest)]
+	case text[0] == '"':
+		return cutQuoted(text)
+	case text[0] == '`':
+		return text[:strings.IndexByte(text[1:], '`')+2]
+	}
+	for _, symbol := range symbols {
+		if strings.HasPrefix(text, symbol) {
+			return symbol
+		}
+	}
+	_, size := utf8.DecodeRuneInString(text)
+	return text[:size]
+}
+
+// consume skips the current token if it equals token, ignoring case.
+func (s *scanner) consume(token string) bool {
+	isFound := strings.EqualFold(s.token, token)
+	if isFound {
+		s.advance()
+	}
+	return isFound
+}
+
+func (s *scanner) expect(token string) {
+	if !s.consume(token) {
+		s.failExpectation(strconv.Quote(token))
+	}
+}
+
+func (s *scanner) isAtString() bool { return strings.IndexAny(s.token, "\"`") == 0 }
+
+func (s *scanner) isAtName() bool {
+	return s.token != "" && isNameCharacter(rune(s.token[0])) && !isDigit(rune(s.token[0]))
+}
+
+// peekString returns the content of the current token, a string with Go's escapes or between backticks.
+func (s *scanner) peekString() string {
+	if len(s.token) > 1 && s.token[0] == '`' {
+		return s.token[1 : len(s.token)-1]
+	}
+	if !s.isAtString() {
+		s.failExpectation("a string in double quotes or backticks")
+	}
+	content, err := strconv.Unquote(s.token)
+	if err != nil {
+		s.fail(`string is not closed, or has a line break or an invalid escape; write a backslash as \\ or use backticks`)
+	}
+	return content
+}
+
+func (s *scanner) readName() string {
+	if !s.isAtName() || strings.Contains(s.token, "µ") {
+		s.failExpectation("a label name")
+	}
+	if strings.Contains(s.token, ".") {
+		s.fail("label name %.100s has a dot; write %.100s", s.token, getLabelName(s.token))
+	}
+	return s.advance()
+}
