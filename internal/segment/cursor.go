@@ -113,7 +113,7 @@ func (c *cursor) openRun(s *scanner) (err error) {
 		return err
 	}
 	s.stats.BlocksScanned++
-	c.rows = indexRange{c.reader.findRow(s.Range.Low), c.reader.findRow(s.Range.High)}
+	c.rows = indexRange{max(c.reader.findRow(s.Range.Low), c.journal.countRowsBefore(c.journal.minTime)), c.reader.findRow(s.Range.High)}
 	return nil
 }
 

@@ -19,9 +19,10 @@ type journalBatch struct {
 
 // batchRows is a decoded batch. It is immutable, and has no pointer per row for the garbage collector to follow.
 type batchRows struct {
-	// definitions has one origin for each shared record, with the same code.
 	definitions
-	rows []batchRow
+	// definitionsSize is the memory of the shapes and shared records that are not in data.
+	definitionsSize int
+	rows            []batchRow
 	// data has the values of the rows, and then the shapes and shared records.
 	data []byte
 }
@@ -41,7 +42,7 @@ func (b *batchRows) getValues(rowIndex uint32) []byte {
 }
 
 func (b *batchRows) getMemorySize() int {
-	return 128 + cap(b.data) + 24*(len(b.rows)+len(b.shapes)) + 72*len(b.shared)
+	return 128 + b.definitionsSize + cap(b.data) + 24*(len(b.rows)+len(b.shapes)) + 72*len(b.shared)
 }
 
 var batchPool = sync.Pool{New: func() any { return new(row.Batch) }}

@@ -132,7 +132,7 @@ func (b *filterBuilder) addRows(batch *batchRows, slice batchSlice, loader *jour
 		for rowIndex := start; rowIndex < end; rowIndex++ {
 			r := &batch.rows[rowIndex]
 			if rowIndex == start || r.originCode != batch.rows[rowIndex-1].originCode {
-				shared := batch.shared[r.originCode]
+				shared := batch.shared[batch.origins[r.originCode].sharedCode]
 				b.addRecord(zone, shared.shapeCode, shared.values)
 			}
 			b.addRecord(zone, r.shapeCode, batch.getValues(rowIndex))

@@ -139,24 +139,44 @@ func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
 	return nil
 }
 
-// Warm does ahead of time what scans of the first length batches would do: it decodes and sorts them, and builds the
-// token filters of fields. It does not repeat work whose result the cache has evicted.
+// Warm does ahead of time what scans of the first length batches would do: it decodes and sorts them, sets their late
+// rows apart, and builds the token filters of fields. It does not repeat work whose result the cache has evicted.
 func (x *JournalIndex) Warm(length uint32, read ReadFunc, fields []filter.Field, yield func()) error {
 	prefix, err := x.readPrefix(length, read, yield)
 	if err != nil {
 		return err
 	}
 	loader := &journalLoader{journalPrefix: prefix, pacer: &pacing.Pacer{Yield: yield}}
-	for _, run := range prefix.runs {
-		if !run.wasSorted.Load() {
-			if _, err := loader.loadOrder(run); err != nil {
+	for index, run := range prefix.runs {
+		if err := loader.warmRun(run, fields); err != nil {
+			return err
+		}
+		if (index+1)%runsPerLateRun != 0 || !run.isFinal() {
+			continue
+		}
+		if runs := prefix.runs[index+1-runsPerLateRun : index+1]; runs[0].late.Load() == nil {
+			if err := loader.buildLateRun(runs); err != nil {
 				return err
 			}
 		}
-		for _, field := range fields {
-			if _, err := loader.loadFilter(run, field); err != nil {
+		if late := prefix.getLateRun(index); late.run != nil {
+			if err := loader.warmRun(late.run, fields); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+func (l *journalLoader) warmRun(run *journalRun, fields []filter.Field) error {
+	if !run.wasSorted.Load() {
+		if _, err := l.loadOrder(run); err != nil {
+			return err
+		}
+	}
+	for _, field := range fields {
+		if _, err := l.loadFilter(run, field); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -177,6 +197,9 @@ func (x *JournalIndex) ReleaseCache() {
 	runs, _ := x.getAllRuns()
 	for _, run := range runs {
 		x.cache.removeValue(cacheKey{owner: &run.order})
+		if late := run.late.Load(); late != nil && late.run != nil {
+			x.cache.removeValue(cacheKey{owner: &late.run.order})
+		}
 		for _, slice := range run.slices {
 			x.cache.removeValue(cacheKey{owner: &slice.rows})
 		}

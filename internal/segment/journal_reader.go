@@ -22,16 +22,26 @@ type runReader struct {
 	loader *journalLoader
 	run    *journalRun
 	order  *runOrder
+	// minTime is the time from which a scan reads the run. A lateRun serves the earlier rows.
+	minTime int64
 }
 
 func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
-	loader, readers := &journalLoader{journalPrefix: p, pacer: &s.pacer}, make([]runReader, len(p.runs))
-	for index, run := range p.runs {
-		if s.Snapshot != nil && s.Snapshot.IsInBase(row.Position{Shard: p.index.shard, Offset: run.end - 1}) {
-			continue
+	loader := &journalLoader{journalPrefix: p, pacer: &s.pacer}
+	addRun := func(run *journalRun, minTime int64) {
+		isInBase := s.Snapshot != nil && s.Snapshot.IsInBase(row.Position{Shard: p.index.shard, Offset: run.end - 1})
+		if minTime = max(minTime, run.minTime); !isInBase && minTime <= run.maxTime && s.Range.OverlapsTimes(minTime, run.maxTime) {
+			s.addCursor(cursor{sourceIndex: sourceIndex, journal: &runReader{loader: loader, run: run, minTime: minTime}}, minTime, run.maxTime)
 		}
-		readers[index] = runReader{loader: loader, run: run}
-		s.addCursor(cursor{sourceIndex: sourceIndex, journal: &readers[index]}, run.minTime, run.maxTime)
+	}
+	var late lateRun
+	for index, run := range p.runs {
+		if index%runsPerLateRun == 0 {
+			if late = p.getLateRun(index); late.run != nil {
+				addRun(late.run, late.run.minTime)
+			}
+		}
+		addRun(run, late.endTime)
 	}
 }
 
@@ -106,36 +116,41 @@ func AppendFilterFields(dst []filter.Field, expression *filter.Expression) []fil
 }
 
 func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
-	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, make([]*partReader, len(p.runs))
+	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, map[*journalRun]*partReader{}
 	// findRow returns -1 if the run does not have the key inside the prefix.
-	findRow := func(runIndex int, key row.Key) (int, error) {
+	findRow := func(runIndex int, key row.Key) (*partReader, int, error) {
 		run := p.runs[runIndex]
 		if key.Time < run.minTime || key.Time > run.maxTime {
-			return -1, nil
+			return nil, -1, nil
 		}
-		if readers[runIndex] == nil {
-			readers[runIndex] = new(partReader)
-			if err := (&runReader{loader: loader, run: run}).open(readers[runIndex]); err != nil {
-				return -1, err
+		if late := p.getLateRun(runIndex); key.Time < late.endTime {
+			run = late.run
+		}
+		reader := readers[run]
+		if reader == nil {
+			reader = new(partReader)
+			if err := (&runReader{loader: loader, run: run}).open(reader); err != nil {
+				return nil, -1, err
 			}
+			readers[run] = reader
 		}
-		if rowIndex := readers[runIndex].findKey(key); rowIndex >= 0 && readers[runIndex].getOrigin(rowIndex).position.Offset < p.length {
-			return rowIndex, nil
+		if rowIndex := reader.findKey(key); rowIndex >= 0 && reader.getOrigin(rowIndex).position.Offset < p.length {
+			return reader, rowIndex, nil
 		}
-		return -1, nil
+		return nil, -1, nil
 	}
 	runIndex := len(p.runs)
 	return visitRows(keys, visit, func(key row.Key) (reader *partReader, rowIndex int, err error) {
 		// The run of the previous key usually has this one too.
 		if runIndex < len(p.runs) {
-			if rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
-				return readers[runIndex], rowIndex, err
+			if reader, rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
+				return reader, rowIndex, err
 			}
 		}
 		// A batch can span runs, and a repeated request can have rows that its first copy rejected.
 		for runIndex = p.findFirstRun(key); runIndex < len(p.runs); runIndex++ {
-			if rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
-				return readers[runIndex], rowIndex, err
+			if reader, rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
+				return reader, rowIndex, err
 			}
 		}
 		return nil, -1, nil

@@ -50,6 +50,8 @@ type journalRun struct {
 	// filters is replaced as a whole, under filterMutex.
 	filters     atomic.Pointer[[]*zoneFilter]
 	filterMutex sync.Mutex
+	// late is set on the first of runsPerLateRun runs, once they are warm.
+	late atomic.Pointer[lateRun]
 }
 
 func (r *journalRun) getMemorySize() int {
@@ -59,6 +61,9 @@ func (r *journalRun) getMemorySize() int {
 	}
 	if order := r.order.Load(); order != nil && !r.isFinal() {
 		size += order.getMemorySize()
+	}
+	if late := r.late.Load(); late != nil && late.run != nil {
+		size += late.run.getMemorySize() + late.run.slices[0].rows.Load().getMemorySize()
 	}
 	return size
 }

@@ -1,0 +1,70 @@
+package segment
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// generateLateShard returns batches of shard 2 with times that rise from 0. One row in 50 has a negative time, and
+// one batch in 20 is a copy of the previous one.
+func generateLateShard(random *rand.Rand, rowCount, maxBatchRows int, maxLateness int64) (batches []testBatch) {
+	for rowNumber := 0; rowNumber < rowCount; {
+		batch := testBatch{position: row.Position{Shard: 2, Offset: uint32(len(batches))}}
+		if len(batches) > 0 && random.IntN(20) == 0 {
+			batch.encoded = batches[len(batches)-1].encoded
+		} else {
+			request := newRequest(1, uint64(len(batches)))
+			request.SetShared(generateRecord(random, row.SectionResource))
+			for range 1 + random.IntN(maxBatchRows) {
+				time := int64(rowNumber / 3)
+				if rowNumber++; random.IntN(50) == 0 {
+					time = -1_000_000 - random.Int64N(maxLateness)
+				}
+				_ = request.AddRow(0, time, generateRecord(random, row.SectionAttributes))
+			}
+			batch.encoded = encodeRequest(request)
+		}
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+func TestJournalLateRunsMatchModel(t *testing.T) {
+	for seed, size := range []struct {
+		maxBatchRows int
+		maxLateness  int64
+	}{{30, 1 << 50}, {600, 1}, {9000, 1000}} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 6))
+			batches := generateLateShard(random, 50_000, size.maxBatchRows, size.maxLateness)
+			index := NewJournalIndex(2, NewCache(1<<30))
+			lengths := []int{1, len(batches) / 3, len(batches)}
+			earlySource := getPrefix(t, index, batches, lengths[1])
+			requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
+			if late := index.runs[0].late.Load(); late == nil || late.run == nil {
+				t.Fatalf("the first of %d runs has no late run", len(index.runs))
+			}
+			compareRandomScans(t, random, []Source{earlySource}, buildModel(t, batches[:lengths[1]]), 3)
+			for _, length := range lengths {
+				sources, model := []Source{getPrefix(t, index, batches, length)}, buildModel(t, batches[:length])
+				requireNoError(t, compareScan(t, sources, ScanRequest{Range: row.FullRange()}, model))
+				compareRandomScans(t, random, sources, model, 3)
+			}
+		})
+	}
+}
+
+func TestJournalServesLateRowsWithoutReading(t *testing.T) {
+	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 40_000, 30, 1<<50)
+	index := NewJournalIndex(2, nil)
+	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
+	source := getPrefix(t, index, nil, int(index.runs[runsPerLateRun-1].end))
+	result, err := Scan([]Source{source}, ScanRequest{Range: row.NewTimeRange(-1<<60, 0)})
+	if requireNoError(t, err); len(result.Matches) < 500 || result.BlocksScanned != 1 || result.BytesRead > 0 {
+		t.Errorf("scan found %d matches with %+v, expected at least 500 from one run and no read", len(result.Matches), result.Stats)
+	}
+}
