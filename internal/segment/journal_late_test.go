@@ -40,7 +40,7 @@ func TestJournalLateRunsMatchModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 6))
-			batches := generateLateShard(random, 50_000, size.maxBatchRows, size.maxLateness)
+			batches := generateLateShard(random, 24*finalRunWeight, size.maxBatchRows, size.maxLateness)
 			index := NewJournalIndex(2, NewCache(1<<30))
 			lengths := []int{1, len(batches) / 3, len(batches)}
 			earlySource := getPrefix(t, index, batches, lengths[1])
@@ -59,7 +59,7 @@ func TestJournalLateRunsMatchModel(t *testing.T) {
 }
 
 func TestJournalServesLateRowsWithoutReading(t *testing.T) {
-	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 40_000, 30, 1<<50)
+	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 20*finalRunWeight, 30, 1<<50)
 	index := NewJournalIndex(2, nil)
 	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
 	source := getPrefix(t, index, nil, int(index.runs[runsPerLateRun-1].end))
