@@ -11,7 +11,7 @@ import (
 
 const (
 	activityInterval = time.Second
-	// rateSmoothing is the weight of one sample in a group's row rate.
+	// rateSmoothing is the weight of one sample in a group's row rate. A burst counts in full at once.
 	rateSmoothing = 0.4
 )
 
@@ -63,7 +63,9 @@ func (a *activity) addSample(active *catalog.Journal, rowCount uint64, isKnown b
 		a.window, a.firstRowTime = active.Window, active.OpenTime
 	} else if isKnown {
 		rate := float64(rowCount-min(rowCount, a.rowCount)) / time.Since(a.sampledAt).Seconds()
-		a.rowRate += rateSmoothing * (rate - a.rowRate)
+		if a.rowRate += rateSmoothing * (rate - a.rowRate); rate > burstFactor*a.rowRate {
+			a.rowRate = rate
+		}
 	}
 	if a.hasRows = rowCount > 0 || !isKnown; !a.hasRows {
 		a.firstRowTime = now

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -16,9 +17,7 @@ const (
 	// shardRowRate is the rows per second for which a group gets one more primary shard.
 	shardRowRate = 60_000
 	// burstFactor is the multiple of shardRowRate at which a group gets more shards before its window ends.
-	burstFactor = 2
-	// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
-	idleShardLoad = 20
+	burstFactor = 1.5
 	// keptPlacementDiscount makes a shard stay on its nodes unless others have clearly less load.
 	keptPlacementDiscount = 0.7
 	// fenceDelay is the time that writers get to move to the next window before the previous one is fenced.
@@ -33,7 +32,6 @@ const (
 type (
 	windowOpen  catalog.Windows
 	shardClosed row.ShardID
-	nodeLoads   map[row.NodeID]float64
 )
 
 // planRotations opens a group's next window when its interval ends, or early if a healthier placement exists.
@@ -43,13 +41,17 @@ func (s *scheduler) planRotations() (edits []catalog.Edit) {
 	if isForming || len(generation.Nodes) < generation.Settings.ReplicaCount {
 		return nil
 	}
-	loads, activities := nodeLoads{}, make([]activity, len(generation.Groups))
+	activities := make([]activity, len(generation.Groups))
 	if sampled := s.activities.Load(); sampled != nil {
 		activities = *sampled
 	}
-	for index, group := range generation.Groups {
-		loads.add(getPlacements(group), activities[index].rowRate, 1)
-	}
+	getLoads := sync.OnceValue(func() *shardLoads {
+		loads := newShardLoads(generation)
+		for index, group := range generation.Groups {
+			loads.add(getPlacements(group), activities[index].rowRate, 1)
+		}
+		return loads
+	})
 	for index, group := range generation.Groups {
 		id, previous := row.GroupID(index), getPlacements(group)
 		isDue, currentPenalty := true, healthy
@@ -60,8 +62,8 @@ func (s *scheduler) planRotations() (edits []catalog.Edit) {
 		if !isDue && currentPenalty == healthy {
 			continue
 		}
-		loads.add(previous, activities[index].rowRate, -1)
-		placements, newPenalty := s.placeShards(activities[index].rowRate, previous, loads)
+		getLoads().add(previous, activities[index].rowRate, -1)
+		placements, newPenalty := s.placeShards(activities[index].rowRate, previous, getLoads())
 		if (isDue || newPenalty < currentPenalty) && s.countUsable(placements[0]) >= generation.Settings.GetQuorum() {
 			edits = append(edits, catalog.Edit{OpenWindow: &catalog.OpenWindow{Group: id, Window: group.NextWindow, Time: now, Placements: placements}})
 		}
@@ -118,15 +120,15 @@ func sumPenalties[T any](replicas []T, getPenalty func(T) penalty) penalty {
 
 // placeShards chooses the nodes of a window's primary shards and of its hedge shard, each with its own sequencer,
 // adds them to loads, and returns the penalty of the worst.
-func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads nodeLoads) (placements [][]row.NodeID, worst penalty) {
+func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads *shardLoads) (placements [][]row.NodeID, worst penalty) {
 	shardCount := s.getShardCount(rowRate)
 	var sequencers []row.NodeID
 	for index := range shardCount {
 		getCost := func(id row.NodeID) float64 {
 			if index < len(previous) && slices.Contains(previous[index], id) {
-				return loads[id] * keptPlacementDiscount
+				return loads.getCost(id) * keptPlacementDiscount
 			}
-			return loads[id]
+			return loads.getCost(id)
 		}
 		sequencer := s.chooseNode(sequencers, getCost)
 		if index > 0 && (sequencer == 0 || s.getPenalty(s.generation.GetNode(sequencer)) == unusable) {
@@ -138,22 +140,6 @@ func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads 
 		worst = max(worst, sumPenalties(nodes, func(id row.NodeID) penalty { return s.getPenalty(s.generation.GetNode(id)) }))
 	}
 	return placements, worst
-}
-
-func (l nodeLoads) add(placements [][]row.NodeID, rowRate, sign float64) {
-	for index, nodes := range placements {
-		l.addShard(nodes, index, len(placements), rowRate, sign)
-	}
-}
-
-func (l nodeLoads) addShard(nodes []row.NodeID, index, shardCount int, rowRate, sign float64) {
-	load := float64(idleShardLoad)
-	if primaryCount := max(1, shardCount-1); index < primaryCount {
-		load += rowRate / float64(primaryCount)
-	}
-	for _, id := range nodes {
-		l[id] += sign * load
-	}
 }
 
 // getPlacements returns the nodes of each shard of the group's active journal.

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
+const idleShardLoad = 20
+
+// shardLoads sums the rows per second that active shards bring to each node and each failure domain.
+type shardLoads struct {
+	nodes   map[row.NodeID]float64
+	domains map[row.NodeID]*domainLoad
+}
+
+type domainLoad struct{ total, nodeCount float64 }
+
+func newShardLoads(generation *catalog.Generation) *shardLoads {
+	loads := &shardLoads{map[row.NodeID]float64{}, make(map[row.NodeID]*domainLoad, len(generation.Nodes))}
+	byName := map[string]*domainLoad{}
+	for _, node := range generation.Nodes {
+		if byName[node.FailureDomain] == nil {
+			byName[node.FailureDomain] = new(domainLoad)
+		}
+		loads.domains[node.ID] = byName[node.FailureDomain]
+		loads.domains[node.ID].nodeCount++
+	}
+	return loads
+}
+
+// getCost returns the node's load plus the mean of its failure domain, whose nodes can share a machine or a link.
+func (l *shardLoads) getCost(id row.NodeID) float64 {
+	return l.nodes[id] + l.domains[id].total/l.domains[id].nodeCount
+}
+
+func (l *shardLoads) add(placements [][]row.NodeID, rowRate, sign float64) {
+	for index, nodes := range placements {
+		l.addShard(nodes, index, len(placements), rowRate, sign)
+	}
+}
+
+func (l *shardLoads) addShard(nodes []row.NodeID, index, shardCount int, rowRate, sign float64) {
+	load := float64(idleShardLoad)
+	if primaryCount := max(1, shardCount-1); index < primaryCount {
+		load += rowRate / float64(primaryCount)
+	}
+	for _, id := range nodes {
+		l.nodes[id] += sign * load
+		l.domains[id].total += sign * load
+	}
+}
