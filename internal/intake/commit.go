@@ -9,14 +9,19 @@ import (
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/journal"
 )
 
 const (
-	// hedgeDelay is how long a shard has before the batch also goes to another, if the budget allows.
-	hedgeDelay = 15 * time.Millisecond
+	// A shard has hedgeDelay, or hedgeFactor times the typical latency if that is more, before the batch also goes to
+	// another, if the budget allows.
+	hedgeFactor = 2
+	hedgeDelay  = 15 * time.Millisecond
 	// hedgeDelayPerByte allows for the transfer and write of a large batch, at 50 MB/s.
 	hedgeDelayPerByte = 20 * time.Nanosecond
 	// A hedge needs no budget after stallTimeout if the sequencer has committed nothing, or else after attemptTimeout.
+	// Both are at least timeoutFactor times the typical latency.
+	timeoutFactor  = 6
 	stallTimeout   = 200 * time.Millisecond
 	attemptTimeout = 2 * time.Second
 	// maxRetryDelay bounds the backoff before a shard that failed is tried again.
@@ -74,7 +79,7 @@ func (w *Writer) commitBatch(ctx context.Context, batch groupBatch) error {
 		return c.failOver()
 	}
 	c.recordStart(shard, now)
-	c.hedgeTimer.Reset(hedgeDelay + c.getTransferTime())
+	c.hedgeTimer.Reset(max(hedgeDelay, hedgeFactor*w.latency.GetTypical()) + c.getTransferTime())
 	first := c.appendTo(shard)
 	switch {
 	case !c.hedgeTimer.Stop():
@@ -98,9 +103,11 @@ func (c *commit) getTransferTime() time.Duration {
 }
 
 func (c *commit) appendTo(shard *catalog.Shard) outcome {
+	startTime := time.Now()
 	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded, c.batch.requestShards...)
 	if err == nil {
 		c.writer.getHealth(shard).commitCount.Add(1)
+		c.writer.latency.AddSample(time.Since(startTime) - c.getTransferTime())
 	}
 	return outcome{shard, err}
 }
@@ -115,11 +122,15 @@ func (c *commit) reportOutcome(result outcome) {
 // failOver hedges and retries until one attempt succeeds, and then cancels the others.
 func (c *commit) failOver() error {
 	defer c.cancel()
-	deadline, tick := time.After(commitTimeout), time.Tick(hedgeDelay)
+	startTime, deadline := time.Now(), time.After(commitTimeout)
 	for {
 		c.startNextAttempt()
+		pollDelay := hedgeDelay
+		if c.countPending() > 0 {
+			pollDelay = journal.GetPollDelay(hedgeDelay, startTime)
+		}
 		select {
-		case <-tick:
+		case <-time.After(pollDelay):
 		case result := <-c.outcomes:
 			if result.err == nil {
 				c.recordSuccess(result.shard)
@@ -138,21 +149,32 @@ func (c *commit) failOver() error {
 	}
 }
 
-// startNextAttempt starts a retry if no attempt is pending, or a hedge if all pending attempts are slow.
+func (c *commit) countPending() (count int) {
+	for index := range c.attempts {
+		if c.attempts[index].isPending {
+			count++
+		}
+	}
+	return count
+}
+
+// startNextAttempt starts a retry if no attempt is pending, or a hedge if all pending attempts are slow. The more are
+// pending, the likelier is an overload, so the delays grow with the square of their number.
 func (c *commit) startNextAttempt() {
 	w, now := c.writer, time.Now()
 	generation := w.Catalog.Current()
-	isHedge, areAllStalled, areAllTimedOut := false, true, true
+	pendingCount, typicalLatency := c.countPending(), w.latency.GetTypical()
+	isHedge, areAllStalled, areAllTimedOut := pendingCount > 0, true, true
 	for _, pending := range c.attempts {
 		if !pending.isPending {
 			continue
 		}
-		age := now.Sub(pending.startTime) - c.getTransferTime()
-		if age < hedgeDelay {
+		age := (now.Sub(pending.startTime) - c.getTransferTime()) / time.Duration(pendingCount*pendingCount)
+		if age < max(hedgeDelay, hedgeFactor*typicalLatency) {
 			return
 		}
-		isTimedOut := age >= attemptTimeout || age >= stallTimeout && c.isSequencerStalled(pending)
-		isHedge, areAllTimedOut = true, areAllTimedOut && isTimedOut
+		isTimedOut := age >= timeoutFactor*typicalLatency && (age >= attemptTimeout || age >= stallTimeout && c.isSequencerStalled(pending))
+		areAllTimedOut = areAllTimedOut && isTimedOut
 		areAllStalled = areAllStalled && (isTimedOut || !w.checkSequencer(generation, pending.shard))
 	}
 	shard, isHealthy := c.selectShard(generation, now, isHedge)

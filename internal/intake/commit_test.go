@@ -61,6 +61,32 @@ func TestUniformSlownessStaysWithinBudget(t *testing.T) {
 	}
 }
 
+// Each append of a writer with little traffic is the only one at its sequencer, which therefore looks stalled.
+func TestHedgesEndUnderLastingSlownessAndResumeAfterIt(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		const batchCount = 100
+		appendSerially := func() (copyCount int) {
+			previousCount := len(f.readKeys(f.primary)) + len(f.readKeys(f.hedge))
+			for range batchCount {
+				f.appendRows("0")
+			}
+			time.Sleep(5 * time.Second)
+			return len(f.readKeys(f.primary)) + len(f.readKeys(f.hedge)) - previousCount
+		}
+		f.setSyncLatency(400 * time.Millisecond)
+		appendSerially()
+		if copyCount := appendSerially(); copyCount != batchCount {
+			f.Errorf("%d batches were stored %d times", batchCount, copyCount)
+		}
+		f.setSyncLatency(0)
+		appendSerially()
+		f.SetPaused(primaryNode, true)
+		if elapsed := f.appendRows("0"); elapsed > hedgeDelay+time.Millisecond {
+			f.Errorf("append took %v of simulated time, expected about %v", elapsed, hedgeDelay)
+		}
+	})
+}
+
 func TestStalledSequencerNeedsNoBudget(t *testing.T) {
 	runWithWriter(t, func(f *fixture) {
 		f.writer.hedgeBudget.debt.Store(maxHedgeBurst * hedgeCost)

@@ -51,9 +51,10 @@ type Writer struct {
 	requestCount  atomic.Uint64
 	bytesInFlight *semaphore.Weighted
 	hedgeBudget   hedgeBudget
-	sequencers    sync.Map  // row.NodeID to *sequencerHealth
-	requests      sync.Pool // of *row.Request
-	commits       sync.Pool // of *commit
+	latency       journal.LatencyEstimate // of one attempt
+	sequencers    sync.Map                // row.NodeID to *sequencerHealth
+	requests      sync.Pool               // of *row.Request
+	commits       sync.Pool               // of *commit
 
 	appendSeconds                                            prometheus.Histogram
 	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter

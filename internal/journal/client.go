@@ -17,15 +17,16 @@ import (
 // fetchHedgeDelay is how long a fetch waits for one replica before it also asks the next.
 const fetchHedgeDelay = 50 * time.Millisecond
 
-// Client runs the shard protocol against the replicas. It has no state of its own, and is safe for concurrent use.
+// Client runs the shard protocol against the replicas. It is safe for concurrent use.
 type Client struct {
-	endpoint *rpc.Endpoint
-	catalog  Catalog
+	endpoint        *rpc.Endpoint
+	catalog         Catalog
+	frontierLatency LatencyEstimate
 }
 
 // NewClient returns a client that finds the addresses of nodes in currentCatalog.
 func NewClient(endpoint *rpc.Endpoint, currentCatalog Catalog) *Client {
-	return &Client{endpoint, currentCatalog}
+	return &Client{endpoint: endpoint, catalog: currentCatalog}
 }
 
 // Append returns nil once the encoded batch is committed in shard. After an error it may be committed too.

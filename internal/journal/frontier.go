@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// frontierHedgeDelay is how long a sequencer has before the replicas are asked too.
-	frontierHedgeDelay = 20 * time.Millisecond
-	// sealPollInterval is how often a frontier that is still unknown is looked up in the catalog.
-	sealPollInterval = 20 * time.Millisecond
+	// A sequencer has frontierHedgeFactor times the typical latency, within these bounds, before the replicas are asked too.
+	frontierHedgeFactor   = 3
+	minFrontierHedgeDelay = 20 * time.Millisecond
+	maxFrontierHedgeDelay = 750 * time.Millisecond
+	// minSealPollDelay is how soon a frontier that is still unknown is looked up in the catalog.
+	minSealPollDelay = 20 * time.Millisecond
 )
 
 // Frontier is a prefix of a shard that holds every batch committed before it was requested, and that survives the
@@ -93,7 +95,7 @@ func (c *Client) resolveBySequencer(ctx context.Context, node row.NodeID, tasks 
 	for index, task := range tasks {
 		request.Shards[index] = task.shard
 	}
-	delay := frontierHedgeDelay
+	delay := min(max(frontierHedgeFactor*c.frontierLatency.GetTypical(), minFrontierHedgeDelay), maxFrontierHedgeDelay)
 	if !c.catalog.Current().IsUp(node) {
 		delay = 0
 	}
@@ -102,11 +104,18 @@ func (c *Client) resolveBySequencer(ctx context.Context, node row.NodeID, tasks 
 	hedgeDone := make(chan struct{})
 	hedge := time.AfterFunc(delay, func() {
 		defer close(hedgeDone)
-		c.resolveByReplicas(callCtx, tasks)
+		startTime := time.Now()
+		if c.resolveByReplicas(callCtx, tasks); callCtx.Err() == nil {
+			c.frontierLatency.AddSample(time.Since(startTime))
+		}
 		cancel()
 	})
+	startTime := time.Now()
 	response, err := callNode(callCtx, c, tailsMethod, node, request)
 	hasTails := err == nil && len(response.Prefixes) == len(tasks)
+	if hasTails {
+		c.frontierLatency.AddSample(time.Since(startTime))
+	}
 	isHedged := !hedge.Stop()
 	if isHedged {
 		if hasTails {
@@ -151,11 +160,11 @@ func (c *Client) waitForFrontier(ctx context.Context, shard *catalog.Shard) Fron
 		}
 		result <- Frontier{prefix, err}
 	}()
-	for poll := time.Tick(sealPollInterval); ; {
+	for startTime := time.Now(); ; {
 		select {
 		case frontier := <-result:
 			return frontier
-		case <-poll:
+		case <-time.After(GetPollDelay(minSealPollDelay, startTime)):
 			if frontier, isClosed := findSeal(c.catalog.Current(), shard); isClosed {
 				return frontier
 			}
