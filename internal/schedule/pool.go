@@ -27,10 +27,17 @@ const (
 	maxRuntimeDelay = 200 * time.Millisecond
 	// overloadLag is how far past its deadline the first waiting task is in an overloaded pool.
 	overloadLag = 20 * time.Millisecond
+	// longRuntime is the run time after which a query is a long scan.
+	longRuntime = 20 * time.Millisecond
+	// If other threads took the core for over half the run time of a slice, the pool's long scans pause for
+	// pauseFactor times the excess, up to maxPause.
+	pauseFactor = 8
+	maxPause    = 20 * time.Millisecond
 )
 
 // Pool bounds the number of tasks that compute at once. Intake takes no slot, and the Go runtime has at least one
-// processor more than the pool has slots, so an append never queues behind a scan.
+// processor more than the pool has slots, so an append never queues behind a scan. Other processes have their own
+// pools, so long scans also pause while the machine is contended.
 type Pool struct {
 	mutex     sync.Mutex
 	freeSlots int
@@ -38,6 +45,9 @@ type Pool struct {
 	waiting []*Task
 	// lastClass is the class of the task that was granted a slot last.
 	lastClass Class
+	// pauseCount is the number of current pauses. Long scans get a slot only if it is 0.
+	pauseCount  int
+	yieldThread func()
 }
 
 // Task holds a slot of a Pool. One goroutine uses it.
@@ -46,21 +56,24 @@ type Task struct {
 	class      Class
 	deadline   time.Time
 	sliceStart time.Time
-	runtime    time.Duration
-	granted    chan struct{}
+	// yieldedTime is the part of the current slice in which other threads had the core.
+	yieldedTime       time.Duration
+	runtime, waitTime time.Duration
+	granted           chan struct{}
 }
 
 // NewPool returns a pool with slotCount slots.
-func NewPool(slotCount int) *Pool { return &Pool{freeSlots: slotCount} }
+func NewPool(slotCount int) *Pool { return &Pool{freeSlots: slotCount, yieldThread: yieldThread} }
 
 // Start waits for a slot. The caller must call Finish unless the error is non-nil.
 func (p *Pool) Start(ctx context.Context, class Class) (*Task, error) {
 	task := &Task{pool: p, class: class, granted: make(chan struct{}, 1)}
+	startTime := time.Now()
 	task.enqueue()
 	p.grantSlots(0)
 	select {
 	case <-task.granted:
-		task.sliceStart = time.Now()
+		task.startSlice(startTime)
 		return task, nil
 	case <-ctx.Done():
 	}
@@ -81,27 +94,46 @@ func (t *Task) Finish() { t.pool.grantSlots(1) }
 
 // Yield lets appends run, and a more urgent task too if this one has used its time slice.
 func (t *Task) Yield() {
-	yieldThread()
-	elapsed := time.Since(t.sliceStart)
+	yieldStart := time.Now()
+	t.pool.yieldThread()
+	now := time.Now()
+	t.yieldedTime += now.Sub(yieldStart)
+	elapsed := now.Sub(t.sliceStart)
 	if elapsed < timeSlice {
 		return
 	}
-	t.runtime += elapsed
+	sliceRuntime := elapsed - t.yieldedTime
+	t.runtime, t.waitTime = t.runtime+sliceRuntime, t.waitTime+t.yieldedTime
+	if excess := t.yieldedTime - sliceRuntime/2; excess > 0 && t.isLongScan() {
+		t.pool.pauseLongScans(min(pauseFactor*excess, maxPause))
+	}
 	t.enqueue()
 	t.pool.grantSlots(1)
 	runtime.Gosched()
 	<-t.granted
-	t.sliceStart = time.Now()
+	t.startSlice(now)
+}
+
+// IsStarved reports whether the task is a long scan that has waited, for a slot or for the machine, at least twice as
+// long as it has run.
+func (t *Task) IsStarved() bool { return t.isLongScan() && t.waitTime >= 2*t.runtime }
+
+func (t *Task) isLongScan() bool { return t.class != Build && t.runtime > longRuntime }
+
+func (t *Task) startSlice(waitStart time.Time) {
+	t.sliceStart, t.yieldedTime = time.Now(), 0
+	t.waitTime += t.sliceStart.Sub(waitStart)
 }
 
 // Block runs a function that waits for a disk, the network or another task, without holding the slot.
 func (t *Task) Block(wait func() error) error {
 	t.pool.grantSlots(1)
 	err := wait()
+	waitStart := time.Now()
 	t.enqueue()
 	t.pool.grantSlots(0)
 	<-t.granted
-	t.sliceStart = time.Now()
+	t.startSlice(waitStart)
 	return err
 }
 
@@ -123,22 +155,38 @@ func (t *Task) enqueue() {
 	pool.waiting = slices.Insert(pool.waiting, index, t)
 }
 
+func (p *Pool) pauseLongScans(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pauseCount++
+	time.AfterFunc(duration, func() {
+		p.mutex.Lock()
+		p.pauseCount--
+		p.mutex.Unlock()
+		p.grantSlots(0)
+	})
+}
+
 func (p *Pool) grantSlots(releasedSlots int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.freeSlots += releasedSlots; p.freeSlots > 0 && len(p.waiting) > 0; p.freeSlots-- {
+	for p.freeSlots += releasedSlots; p.freeSlots > 0; p.freeSlots-- {
 		index := p.selectTaskLocked()
+		if index < 0 {
+			return
+		}
 		p.lastClass = p.waiting[index].class
 		p.waiting[index].granted <- struct{}{}
 		p.waiting = slices.Delete(p.waiting, index, index+1)
 	}
 }
 
-// selectTaskLocked returns the index of the earliest deadline, except that builds get every second grant of an
-// overloaded pool. Deadlines alone would give a build one time slice per pass through the whole queue.
+// selectTaskLocked returns the index of the earliest deadline that is not paused, or -1. However, builds get every second
+// grant of an overloaded pool. Deadlines alone would give a build one time slice per pass through the whole queue.
 func (p *Pool) selectTaskLocked() int {
-	if p.lastClass == Build || time.Since(p.waiting[0].deadline) < overloadLag {
-		return 0
+	first := slices.IndexFunc(p.waiting, func(task *Task) bool { return p.pauseCount == 0 || !task.isLongScan() })
+	if first < 0 || p.lastClass == Build || time.Since(p.waiting[first].deadline) < overloadLag {
+		return first
 	}
-	return max(0, slices.IndexFunc(p.waiting, func(task *Task) bool { return task.class == Build }))
+	return max(first, slices.IndexFunc(p.waiting, func(task *Task) bool { return task.class == Build }))
 }

@@ -111,3 +111,62 @@ func TestBuildProgressIsIndependentOfQueueLength(t *testing.T) {
 		}
 	})
 }
+
+// runSlices computes for count time slices, and returns the simulated time that this took.
+func runSlices(task *Task, count int) time.Duration {
+	startTime := time.Now()
+	for range count {
+		time.Sleep(timeSlice)
+		task.Yield()
+	}
+	return time.Since(startTime)
+}
+
+func TestOnlyLongScansPauseOnAContendedMachine(t *testing.T) {
+	const sliceCount = 100
+	for _, test := range []struct {
+		class                      Class
+		yieldedTime, expectedPause time.Duration
+	}{
+		{NewQuery, timeSlice / 2, 0},
+		{NewQuery, 2 * timeSlice, 12 * timeSlice},
+		{Continuation, time.Second, maxPause},
+		{Build, timeSlice, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(1)
+			pool.yieldThread = func() { time.Sleep(test.yieldedTime) }
+			task := mustStart(t, pool, test.class)
+			defer task.Finish()
+			const shortCount = int(longRuntime / timeSlice)
+			if elapsed := runSlices(task, shortCount); elapsed != time.Duration(shortCount)*(timeSlice+test.yieldedTime) || task.IsStarved() {
+				t.Errorf("%+v: the first %d slices took %v, and IsStarved is %v", test, shortCount, elapsed, task.IsStarved())
+			}
+			pause := runSlices(task, sliceCount)/sliceCount - timeSlice - test.yieldedTime
+			if pause != test.expectedPause || task.IsStarved() != (pause > 0) {
+				t.Errorf("%+v: the pause is %v, and IsStarved is %v", test, pause, task.IsStarved())
+			}
+		})
+	}
+}
+
+func TestShortQueryRunsDuringAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1)
+		scan := mustStart(t, pool, NewQuery)
+		runSlices(scan, 2*int(longRuntime/timeSlice))
+		pool.pauseLongScans(time.Minute)
+		var scans sync.WaitGroup
+		defer scans.Wait()
+		scans.Go(func() {
+			runSlices(scan, 1)
+			scan.Finish()
+		})
+		time.Sleep(time.Second)
+		page := mustStart(t, pool, NewQuery)
+		defer page.Finish()
+		if page.waitTime != 0 {
+			t.Errorf("the query waited %v, expected 0", page.waitTime)
+		}
+	})
+}
