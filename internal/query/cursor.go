@@ -59,6 +59,8 @@ type cursor struct {
 	Gaps      []Gap
 	// IsDense is a hint: the last page returned a large share of the rows that it scanned.
 	IsDense bool
+	// PassedRows is a hint: the number of rows in the sources that the last page read from end to end.
+	PassedRows uint64
 }
 
 // addGap records a gap once, within the query's range. It leaves the previous Gaps slice unchanged.
@@ -93,7 +95,7 @@ func (c *cursor) encode(key []byte) string {
 	if c.Snapshot.Base != nil {
 		flags |= baseFlag
 	}
-	data := appendUvarints([]byte{cursorVersion}, flags, uint64(c.Kind), c.FirstGeneration, c.NewestGeneration)
+	data := appendUvarints([]byte{cursorVersion}, flags, uint64(c.Kind), c.FirstGeneration, c.NewestGeneration, c.PassedRows)
 	data = row.AppendBytes(data, []byte(c.Query.Filter))
 	for _, time := range [...]int64{c.Query.Start, c.Query.End, c.OldestTime, c.Floor} {
 		data = binary.AppendVarint(data, time)
@@ -140,7 +142,7 @@ func decodeCursor(encoded string, key []byte) (cursor, error) {
 	reader := &row.Reader{Rest: data[1:size]}
 	flags := reader.ReadUvarint()
 	c := cursor{
-		Kind: tokenKind(reader.ReadUvarint()), FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint(),
+		Kind: tokenKind(reader.ReadUvarint()), FirstGeneration: reader.ReadUvarint(), NewestGeneration: reader.ReadUvarint(), PassedRows: reader.ReadUvarint(),
 		Query: Query{
 			Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),
 			Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,

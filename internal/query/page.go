@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// roundGrowth is the factor by which a round that leaves the page unfilled widens the next one.
-	roundGrowth        = 8
-	maxRowBudget       = 1 << 56
 	minScanBudget      = 50 * time.Millisecond
 	maxCoverageSources = 100
 	// denseRatio is the most rows that a dense page scans for each that it returns.
@@ -35,15 +32,15 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		return nil, x.newGoneError()
 	}
 	page := &Page{Snapshot: x.encodeSnapshot(), Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
-	covered := map[sourceName]bool{}
 	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
-	rowBudget := uint64(roundGrowth * limit)
+	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), map[sourceName]*source{}}
 	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
-		rowBudget = maxRowBudget
+		budget.rowCount = maxRowBudget
 	}
 	for !remaining.IsEmpty() && len(hits) < limit {
-		planned, err := x.planRound(remaining, rowBudget)
+		startTime := time.Now()
+		planned, err := x.planRound(remaining, budget.rowCount)
 		if err != nil {
 			return nil, err
 		}
@@ -53,10 +50,13 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 			return nil, err
 		}
 		remaining = skipRange(remaining, scanned, descending)
-		rowBudget = min(maxRowBudget, roundGrowth*max(rowBudget, uint64(page.Stats.RowsScanned), page.Coverage.addSources(planned.sources, covered)))
+		page.Coverage.addSources(planned.sources, budget.entered)
 		if time.Now().After(x.deadline) {
 			break
 		}
+		budget.grow(roundResult{
+			x.getCoveredRange(start, remaining), page.Stats.RowsScanned, len(hits), limit - len(hits), time.Since(startTime), time.Until(x.deadline),
+		})
 	}
 	if isPastFloor {
 		if remaining.IsEmpty() && len(hits) < limit {
@@ -76,6 +76,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		page.Coverage.ScannedTo = page.Coverage.Range.Low.Time
 	}
 	page.Gaps, x.cursor.Remaining = x.cursor.Gaps, remaining
+	x.cursor.PassedRows = budget.countPassedRows(page.Coverage.Range)
 	x.cursor.IsDense = page.Stats.RowsScanned <= int64(denseRatio*len(page.Rows))
 	if !remaining.IsEmpty() {
 		page.NextCursor = x.cursor.encode(x.generation.Settings.CursorKey)
@@ -223,17 +224,15 @@ func (x *execution) getCoveredRange(before, after row.Range) row.Range {
 	return covered
 }
 
-// addSources lists the sources that are not yet in covered, and returns their number of rows.
-func (c *Coverage) addSources(sources []*source, covered map[sourceName]bool) (rowCount uint64) {
+// addSources lists the sources that are not yet in entered, and adds them to it.
+func (c *Coverage) addSources(sources []*source, entered map[sourceName]*source) {
 	for _, scanned := range sources {
-		if covered[scanned.sourceName] {
+		if entered[scanned.sourceName] != nil {
 			continue
 		}
-		rowCount += scanned.rowCount
+		entered[scanned.sourceName] = scanned
 		if c.IsTruncated = len(c.Sources) == maxCoverageSources; !c.IsTruncated {
-			covered[scanned.sourceName] = true
 			c.Sources = append(c.Sources, SourceCoverage{scanned.Group, scanned.getKind(), scanned.getName(), scanned.minTime, scanned.maxTime})
 		}
 	}
-	return rowCount
 }

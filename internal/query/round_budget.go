@@ -1,0 +1,55 @@
+package query
+
+import (
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// roundGrowth is the greatest factor by which a round that leaves the page unfilled widens the next one.
+	roundGrowth  = 8
+	maxRowBudget = 1 << 56
+	// budgetMargin widens an estimate of the rows that fill a page, so that one round usually suffices.
+	budgetMargin = 1.25
+	// minSampleSize is the number of hits from which their density is estimated.
+	minSampleSize = 16
+)
+
+// roundBudget decides how many rows the sources that a round enters can hold. Every source of a round is scanned in
+// parallel, so a budget beyond the page's end or deadline is wasted work, and a smaller one costs more round trips.
+type roundBudget struct {
+	rowCount uint64
+	// entered holds the sources of the page's rounds.
+	entered map[sourceName]*source
+}
+
+// countPassedRows returns the number of rows in the entered sources that lie wholly within covered.
+func (b *roundBudget) countPassedRows(covered row.Range) (rowCount uint64) {
+	for _, entered := range b.entered {
+		if covered.Low.Time <= entered.minTime && entered.maxTime <= covered.High.Time {
+			rowCount += entered.rowCount
+		}
+	}
+	return rowCount
+}
+
+// roundResult describes a round that left its page unfilled.
+type roundResult struct {
+	// covered, rowsScanned and hitCount are totals of the page.
+	covered                row.Range
+	rowsScanned            int64
+	hitCount, missingCount int
+	duration, timeLeft     time.Duration
+}
+
+// grow sets the budget of the next round.
+func (b *roundBudget) grow(last roundResult) {
+	passedRows := b.countPassedRows(last.covered)
+	base := float64(max(b.rowCount, uint64(last.rowsScanned), passedRows))
+	growth := min(roundGrowth, float64(last.timeLeft)/float64(max(1, last.duration)))
+	if last.hitCount >= minSampleSize {
+		growth = min(growth, budgetMargin*float64(last.missingCount)/float64(last.hitCount))
+	}
+	b.rowCount = uint64(min(maxRowBudget, base*max(1, growth)))
+}

@@ -1,0 +1,37 @@
+package scenarios
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/vfs/memfs"
+)
+
+func TestLargeWindowIsBuiltBySeveralNodes(t *testing.T) {
+	options := newOptions(6)
+	options.Config.SealInterval = 100 * time.Millisecond // A slice then has 1.6 MiB.
+	runScenario(t, options, func(h *harness) {
+		const rowCount = 48
+		h.holdPublication(memfs.OpWrite)
+		for number := range rowCount {
+			go h.post(number%len(h.Nodes), "/api/v1/append", formatRow(number, 0, time.Now().Add(time.Duration(number)), strings.Repeat("a", 256<<10)))
+		}
+		h.waitSealed(rowCount)
+		before := h.startQuery(0, client.Query{Limit: 5})
+		h.isPublicationHeld.Store(false)
+		h.waitPublished(rowCount)
+		nodeCount := 0
+		for _, source := range h.getCatalog().Sources {
+			if source.Kind == client.KindSegment {
+				nodeCount = max(nodeCount, len(source.Nodes))
+			}
+		}
+		if nodeCount <= 3 {
+			h.Errorf("the widest Segment is on %d nodes, expected more than one copyset", nodeCount)
+		}
+		before.readToEnd(1, 2).expectNumbers(getSequence(0, rowCount))
+		h.expectQuery(client.Query{}, getSequence(0, rowCount))
+	})
+}
