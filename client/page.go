@@ -10,7 +10,7 @@ import (
 
 // Page is one response to a query.
 type Page struct {
-	// Lines holds each row as the JSON object that the server sent. DecodeRows decodes them.
+	// Lines holds each row as the JSON object that the server sent, without a line break. DecodeRows decodes them.
 	Lines []json.RawMessage `json:"rows"`
 	// NextCursor is empty on the last page only. A short or empty page does not end a query.
 	NextCursor string `json:"next_cursor"`
@@ -87,6 +87,12 @@ func parsePage(body []byte) (*Page, error) {
 	}
 	if lines != nil {
 		page.Lines = lines
+		return page, nil
+	}
+	for index, line := range page.Lines { // A proxy can have indented the page.
+		var compacted bytes.Buffer
+		_ = json.Compact(&compacted, line) // Unmarshal has validated line.
+		page.Lines[index] = compacted.Bytes()
 	}
 	return page, nil
 }

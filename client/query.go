@@ -82,6 +82,19 @@ func (c *Client) requestPage(ctx context.Context, path string, parameters any) (
 
 // Pages yields the pages of one snapshot, each requested on demand. An error is the last value.
 func (c *Client) Pages(ctx context.Context, query Query) iter.Seq2[*Page, error] {
+	return c.iteratePages(ctx, query, func(limit int) (*Page, error) {
+		firstQuery := query
+		firstQuery.Limit = limit
+		return c.Query(ctx, firstQuery)
+	})
+}
+
+// ContinuePages yields the page at cursor and all later ones. An error is the last value.
+func (c *Client) ContinuePages(ctx context.Context, cursor string, limit int) iter.Seq2[*Page, error] {
+	return c.iteratePages(ctx, Query{Limit: limit}, func(limit int) (*Page, error) { return c.Continue(ctx, cursor, limit) })
+}
+
+func (c *Client) iteratePages(ctx context.Context, query Query, requestFirstPage func(limit int) (*Page, error)) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		rowCount := 0
 		getLimit := func() int {
@@ -90,9 +103,7 @@ func (c *Client) Pages(ctx context.Context, query Query) iter.Seq2[*Page, error]
 			}
 			return min(cmp.Or(query.Limit, DefaultLimit), query.MaxRows-rowCount)
 		}
-		firstQuery := query
-		firstQuery.Limit = getLimit()
-		page, err := c.Query(ctx, firstQuery)
+		page, err := requestFirstPage(getLimit())
 		for err == nil {
 			cursor := page.NextCursor
 			rowCount += len(page.Lines)

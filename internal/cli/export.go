@@ -1,7 +1,109 @@
 package cli
 
-import "errors"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
 
-type exportCommand struct{}
+	"github.com/schollz/progressbar/v3"
 
-func (*exportCommand) Run() error { return errors.ErrUnsupported }
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/export"
+)
+
+var exportFormats = map[string]export.Format{
+	"jsonl": export.JSONLines, "ndjson": export.JSONLines, "json": export.JSONLines, "csv": export.CSV, "parquet": export.Parquet,
+}
+
+type exportCommand struct {
+	Client    clientFlags    `embed:""`
+	Selection selectionFlags `embed:""`
+	Output    string         `short:"o" required:"" type:"path" placeholder:"FILE" help:"File to write. To resume an interrupted export, run the same command again."`
+	Format    string         `placeholder:"FORMAT" help:"jsonl, csv or parquet. Default: the extension of FILE."`
+	Overwrite bool           `help:"Replace FILE, when the export is complete, if it exists."`
+}
+
+func (c *exportCommand) getFormat() export.Format {
+	return exportFormats[strings.ToLower(cmp.Or(c.Format, strings.TrimPrefix(filepath.Ext(c.Output), ".")))]
+}
+
+func (c *exportCommand) Validate() error {
+	if c.Output != "" && c.getFormat() == "" {
+		return errors.New("expected a --format, or else an extension of --output, of jsonl, csv or parquet")
+	}
+	return nil
+}
+
+func (c *exportCommand) Run(ctx context.Context, streams Streams) error {
+	if existing, err := os.Lstat(c.Output); err == nil && !existing.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; for a stream, use `tollway query --format json`", c.Output)
+	} else if err == nil && !c.Overwrite {
+		return fmt.Errorf("%s exists; use --overwrite to replace it", c.Output)
+	}
+	apiClient, err := c.Client.newClient()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := cancelOnSignal(ctx)
+	defer cancel()
+	job := export.Job{Client: apiClient, Query: c.Selection.getQuery(), Path: c.Output, Format: c.getFormat(), Arguments: encodeJSON(c.Selection.getAbsoluteQuery())}
+	if job.Query.Limit = client.MaxLimit; c.Selection.Since > 0 {
+		job.Arguments += " since " + time.Duration(c.Selection.Since).String()
+	}
+	hideProgress := func() {}
+	if isTerminal(streams.Stderr) {
+		hideProgress = showProgress(ctx, &job, streams)
+	}
+	startedAt := time.Now()
+	result, err := export.Run(ctx, job)
+	if hideProgress(); err != nil {
+		return explainExportError(err)
+	}
+	streams.printMessage("exported %d rows to %s in %s", result.RowCount, c.Output, time.Since(startedAt).Round(time.Millisecond))
+	for _, gap := range result.Gaps {
+		streams.printMessage("%s", formatGap(gap))
+	}
+	if len(result.Gaps) > 0 {
+		return client.ErrIncomplete
+	}
+	return nil
+}
+
+func explainExportError(err error) error {
+	interrupted, ok := errors.AsType[*export.InterruptedError](err)
+	if !ok {
+		return err
+	}
+	if cause, ok := errors.AsType[*client.Error](err); ok && (cause.Code == client.CodeGone || cause.Code == client.CodeInvalidRequest) {
+		return fmt.Errorf("%w; delete %s to start again", err, interrupted.CheckpointPath)
+	}
+	return fmt.Errorf("%w; run the same command to resume", err)
+}
+
+// showProgress draws a bar for the job. Its total comes from a count of the snapshot, which the export does not wait for.
+func showProgress(ctx context.Context, job *export.Job, streams Streams) (hide func()) {
+	bar := progressbar.NewOptions64(-1, progressbar.OptionSetWriter(streams.Stderr), progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"), progressbar.OptionClearOnFinish())
+	ctx, cancel := context.WithCancel(ctx)
+	var counting sync.WaitGroup
+	// The bar's errors are those of writes to standard error, which cannot be reported.
+	job.OnPage = func(rowCount int) { _ = bar.Add(rowCount) }
+	job.OnStart = func(cursor string, rowCount int64) {
+		counting.Go(func() {
+			if count, err := job.Client.CountCursor(ctx, cursor, client.Breakdown{}); err == nil && count.Total > rowCount {
+				bar.ChangeMax64(count.Total - rowCount)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		counting.Wait()
+		_ = bar.Finish()
+	}
+}

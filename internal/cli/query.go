@@ -2,37 +2,46 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
-	"strings"
-	"time"
+	"slices"
 
 	"github.com/tovana/tollway/client"
 )
 
 type queryCommand struct {
-	Client          clientFlags  `embed:""`
-	Query           []string     `arg:"" optional:"" help:"Filter in the query language; several arguments are joined with spaces. None matches every row."`
-	Groups          []int        `short:"g" placeholder:"N" help:"Groups to read. Default: all."`
-	Start           timeFlag     `xor:"start" placeholder:"TIME" help:"Earliest row time, inclusive: RFC 3339, a date in UTC, or Unix nanoseconds."`
-	End             timeFlag     `placeholder:"TIME" help:"Latest row time, exclusive."`
-	Since           durationFlag `xor:"start" placeholder:"DURATION" help:"Start this long before now, such as 15m or 7d."`
-	Order           client.Order `enum:"asc,desc" default:"asc" help:"Row order: ${enum}."`
-	Limit           int          `short:"n" placeholder:"N" help:"Stop after this many rows in total. Default: all."`
-	PageSize        int          `default:"1000" help:"Rows per request."`
-	AllowIncomplete bool         `help:"Skip unreadable sources, report them and exit with code 3."`
-	Format          string       `short:"o" enum:"text,json,jsonl" default:"text" help:"Output format: text, or json (also jsonl) for JSON Lines."`
-	Color           string       `enum:"auto,always,never" default:"auto" help:"Colour in text output: ${enum}."`
+	Client    clientFlags    `embed:""`
+	Selection selectionFlags `embed:""`
+	Limit     int            `short:"n" placeholder:"N" help:"Stop after this many rows in total. Default: all."`
+	PageSize  int            `default:"1000" help:"Rows per request."`
+	Format    string         `short:"o" enum:"text,json,jsonl" default:"text" help:"Output format: text, or json (also jsonl) for JSON Lines."`
+	Color     string         `enum:"auto,always,never" default:"auto" help:"Colour in text output: ${enum}."`
+	Follow    bool           `short:"f" help:"Print rows as they are committed. Before them come the rows from --since or --start, or the newest --limit rows."`
+	Context   contextFlags   `embed:""`
+	Count     countFlags     `embed:""`
 }
 
 func (c *queryCommand) Validate() error {
+	modeCount := 0
+	for _, isSet := range []bool{c.Follow, c.Context.isSet(), c.Count.isSet()} {
+		if isSet {
+			modeCount++
+		}
+	}
 	switch {
 	case c.Limit < 0:
 		return fmt.Errorf("--limit is %d; expected at least 0", c.Limit)
 	case c.PageSize < 1 || c.PageSize > client.MaxLimit:
 		return fmt.Errorf("--page-size is %d; expected 1 to %d", c.PageSize, client.MaxLimit)
+	case modeCount > 1:
+		return errors.New("--follow, context rows and counts can't be used together")
+	case c.Count.isSet() && c.Limit > 0:
+		return errors.New("--limit and counts can't be used together")
+	case c.Follow && c.Selection.Order == client.Descending:
+		return errors.New("--follow prints the oldest row first; for the newest N rows, use --limit N without --order")
 	}
-	return nil
+	return c.Context.validate()
 }
 
 func (c *queryCommand) Run(ctx context.Context, streams Streams) error {
@@ -40,45 +49,67 @@ func (c *queryCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
-	query := client.Query{
-		Query: strings.Join(c.Query, " "), Groups: c.Groups, Start: time.Time(c.Start), End: time.Time(c.End),
-		Order: c.Order, Limit: c.PageSize, MaxRows: c.Limit, AllowIncomplete: c.AllowIncomplete,
-	}
-	if c.Since > 0 {
-		query.Start = time.Now().Add(-time.Duration(c.Since)).UTC()
-	}
-	formatter := rowFormatter{isJSON: c.Format != "text", isTerminal: isTerminal(streams.Stdout), hasColor: shouldUseColor(c.Color, streams.Stdout)}
-
+	query := c.Selection.getQuery()
+	query.Limit, query.MaxRows = c.PageSize, c.Limit
+	printer := &rowPrinter{Streams: streams, reportedGaps: map[string]bool{}, rowFormatter: rowFormatter{
+		isJSON: c.Format != "text", isTerminal: isTerminal(streams.Stdout), hasColor: shouldUseColor(c.Color, streams.Stdout),
+	}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var output []byte
-	rowCount, isIncomplete, reportedGaps := 0, false, map[string]bool{}
-	for page, err := range prefetchPages(apiClient.Pages(ctx, query)) {
-		if err == nil {
-			output, err = formatter.appendPage(output[:0], page)
-		}
-		if err != nil && rowCount > 0 {
-			return fmt.Errorf("the output is truncated after %d rows: %w", rowCount, err)
-		} else if err != nil {
-			return err
-		}
-		for _, gap := range page.Gaps {
-			if text := formatGap(gap); !reportedGaps[text] {
-				reportedGaps[text] = true
-				streams.printMessage("%s", text)
-			}
-		}
-		rowCount, isIncomplete = rowCount+len(page.Lines), isIncomplete || page.Incomplete
-		if err := streams.writeOutput(output); err != nil && isIncomplete {
-			return client.ErrIncomplete // A closed pipe does not hide it.
-		} else if err != nil {
-			return err
-		}
+	switch {
+	case c.Count.isSet():
+		err = c.Count.printCount(ctx, apiClient, query, printer)
+	case c.Context.isSet():
+		err = c.Context.printWithContext(ctx, apiClient, query, printer)
+	case c.Follow:
+		err = printer.printPages(prefetchPages(followPages(ctx, apiClient, query)))
+	default:
+		err = printer.printPages(prefetchPages(apiClient.Pages(ctx, query)))
 	}
-	if isIncomplete {
+	if len(printer.reportedGaps) > 0 && (err == nil || errors.Is(err, errOutputClosed)) {
 		return client.ErrIncomplete
 	}
-	return nil
+	return err
+}
+
+// followPages yields the history of a query, and then the tail that starts at the history's snapshot.
+func followPages(ctx context.Context, apiClient *client.Client, query client.Query) iter.Seq2[*client.Page, error] {
+	return func(yield func(*client.Page, error) bool) {
+		var history iter.Seq2[*client.Page, error] = func(func(*client.Page, error) bool) {}
+		if query.MaxRows > 0 {
+			history = readNewestRows(ctx, apiClient, query)
+		} else if !query.Start.IsZero() {
+			history = apiClient.Pages(ctx, query)
+		}
+		for page, err := range history {
+			if !yield(page, err) || err != nil {
+				return
+			}
+			query.Snapshot = page.Snapshot
+		}
+		apiClient.Tail(ctx, query)(yield)
+	}
+}
+
+// readNewestRows yields the newest query.MaxRows rows, the oldest first.
+func readNewestRows(ctx context.Context, apiClient *client.Client, query client.Query) iter.Seq2[*client.Page, error] {
+	return func(yield func(*client.Page, error) bool) {
+		query.Order = client.Descending
+		var pages []*client.Page
+		for page, err := range apiClient.Pages(ctx, query) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			slices.Reverse(page.Lines)
+			pages = append(pages, page)
+		}
+		for _, page := range slices.Backward(pages) {
+			if !yield(page, nil) {
+				return
+			}
+		}
+	}
 }
 
 // prefetchPages requests the next page while the caller handles the current one. A request that is in flight when the
@@ -107,8 +138,4 @@ func prefetchPages(pages iter.Seq2[*client.Page, error]) iter.Seq2[*client.Page,
 			}
 		}
 	}
-}
-
-func formatGap(gap client.Gap) string {
-	return fmt.Sprintf("gap in group %d from %s to %s, source %s: %s", gap.Group, formatTime(gap.Start), formatTime(gap.End), gap.Source, gap.Cause)
 }

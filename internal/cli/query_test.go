@@ -102,3 +102,26 @@ func TestPrefetchStaysOnePageAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowStartsAtTheSnapshotOfItsHistory(t *testing.T) {
+	const selection = `{"start":"2027-01-07T00:00:00Z","order":"asc","limit":1000`
+	startQueryServer(t, map[string]string{
+		selection + `}`:                            `{"rows":[{"index":1}],"next_cursor":null,"snapshot":"s"}`,
+		selection + `,"snapshot":"s"}`:             `{"rows":[],"next_cursor":"a"}`,
+		`{"cursor":"a","limit":1000,"wait":"10s"}`: `{"rows":[{"index":2}],"next_cursor":"expired"}`,
+	})
+	checkResult(t, runCommand(t, "", "query", "-f", "-o", "json", "--start", "2027-01-07"), exitGone, "{\"index\":1}\n{\"index\":2}\n", "gone")
+}
+
+func TestIncompleteCountExitsNonZero(t *testing.T) {
+	startQueryServer(t, map[string]string{`{"order":"asc","limit":1000,"allow_incomplete":true}`: `{"total":5,"incomplete":true,"gaps":[{"source":"part 7"}]}`})
+	checkResult(t, runCommand(t, "", "query", "-c", "--allow-incomplete"), exitIncomplete, "5\n", "part 7")
+}
+
+func TestConflictingQueryModes(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"-f -C1": "together", "-c -n1": "together", "-f --order desc": "use --limit N", "-A 1001": "0 to 1000",
+	} {
+		checkResult(t, runCommand(t, "", strings.Fields("query "+arguments)...), exitUsage, "", expected)
+	}
+}

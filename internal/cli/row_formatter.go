@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -19,7 +18,10 @@ type rowFormatter struct{ isJSON, isTerminal, hasColor bool }
 
 func (f rowFormatter) appendPage(dst []byte, page *client.Page) ([]byte, error) {
 	if f.isJSON {
-		return f.appendJSONLines(dst, page.Lines)
+		for _, line := range page.Lines {
+			dst = append(f.appendJSON(dst, line), '\n')
+		}
+		return dst, nil
 	}
 	rows, err := page.DecodeRows()
 	for index := range rows {
@@ -28,23 +30,11 @@ func (f rowFormatter) appendPage(dst []byte, page *client.Page) ([]byte, error) 
 	return dst, err
 }
 
-func (f rowFormatter) appendJSONLines(dst []byte, lines []json.RawMessage) ([]byte, error) {
-	for _, line := range lines {
-		if bytes.IndexByte(line, '\n') >= 0 { // A proxy has indented the page.
-			var compacted bytes.Buffer
-			if err := json.Compact(&compacted, line); err != nil {
-				return nil, err
-			}
-			line = compacted.Bytes()
-		}
-		if f.isTerminal { // JSON allows C1 and bidirectional control characters in strings.
-			dst = appendEscaped(dst, string(line))
-		} else {
-			dst = append(dst, line...)
-		}
-		dst = append(dst, '\n')
+func (f rowFormatter) appendJSON(dst, encoded []byte) []byte {
+	if f.isTerminal { // JSON allows C1 and bidirectional control characters in strings.
+		return appendEscaped(dst, string(encoded))
 	}
-	return dst, nil
+	return append(dst, encoded...)
 }
 
 // appendText appends the time, severity or signal, service, message and attributes of row.

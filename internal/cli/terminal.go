@@ -16,6 +16,7 @@ import (
 // ANSI escape sequences.
 const (
 	styleReset  = "\x1b[0m"
+	styleBold   = "\x1b[1m"
 	styleDim    = "\x1b[2m"
 	styleRed    = "\x1b[31m"
 	styleGreen  = "\x1b[32m"

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tovana/tollway/client"
+)
+
+const (
+	// maxContextMatches bounds the matches whose context is read, at two queries each, and held in memory.
+	maxContextMatches = 1000
+	maxContextRows    = 1000
+	contextWorkers    = 4
+)
+
+type contextFlags struct {
+	Before  int `short:"B" name:"before-context" placeholder:"N" help:"Print N earlier rows of the same service and signal with each match."`
+	After   int `short:"A" name:"after-context" placeholder:"N" help:"Print N later rows."`
+	Context int `short:"C" placeholder:"N" help:"Print N earlier and N later rows."`
+}
+
+func (f *contextFlags) isSet() bool { return *f != contextFlags{} }
+
+func (f *contextFlags) validate() error {
+	if min(f.Before, f.After, f.Context) < 0 || max(f.Before, f.After, f.Context) > maxContextRows {
+		return fmt.Errorf("-A, -B and -C are %d, %d and %d; expected 0 to %d", f.After, f.Before, f.Context, maxContextRows)
+	}
+	return nil
+}
+
+// contextBlock holds consecutive rows of one stream, in ascending order.
+type contextBlock struct {
+	stream stream
+	rows   []client.Row
+	gaps   []client.Gap
+}
+
+// stream selects the rows that are each other's context.
+type stream struct {
+	group  int
+	filter string
+}
+
+func getStream(row *client.Row) stream {
+	filter := "NOT resource.service.name:*"
+	if service, ok := row.Resource["service.name"].(string); ok {
+		filter = "resource.service.name=" + encodeJSON(service)
+	} else if _, ok := row.Resource["service.name"]; ok {
+		filter = "resource.service.name:*"
+	}
+	return stream{*row.Group, filter + " signal=" + row.Signal}
+}
+
+// printWithContext prints the matches of query with their neighbours in the same snapshot.
+func (f *contextFlags) printWithContext(ctx context.Context, apiClient *client.Client, query client.Query, printer *rowPrinter) error {
+	var matches []client.Row
+	for page, err := range apiClient.Pages(ctx, query) {
+		if err != nil {
+			return err
+		}
+		rows, err := page.DecodeRows()
+		if err != nil {
+			return err
+		}
+		printer.reportGaps(page.Gaps)
+		if matches, query.Snapshot = append(matches, rows...), page.Snapshot; len(matches) > maxContextMatches {
+			return fmt.Errorf("more than %d rows match, which is the limit with context rows; use --limit, or narrow the filter or range", maxContextMatches)
+		}
+	}
+	slices.SortFunc(matches, compareRows)
+	blocks := make([]contextBlock, len(matches))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(contextWorkers)
+	for index, match := range matches {
+		workers.Go(func() error {
+			blocks[index] = contextBlock{stream: getStream(&match), rows: []client.Row{match}}
+			return cmp.Or(
+				blocks[index].addNeighbors(ctx, apiClient, query, match, client.Descending, cmp.Or(f.Before, f.Context)),
+				blocks[index].addNeighbors(ctx, apiClient, query, match, client.Ascending, cmp.Or(f.After, f.Context)))
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	for _, block := range blocks {
+		printer.reportGaps(block.gaps)
+	}
+	return printer.printBlocks(mergeBlocks(blocks), matches)
+}
+
+func compareRows(left, right client.Row) int { return left.GetKey().Compare(right.GetKey()) }
+
+// addNeighbors adds the count rows that follow match in the given order, from the snapshot of matched.
+func (b *contextBlock) addNeighbors(ctx context.Context, apiClient *client.Client, matched client.Query, match client.Row, order client.Order, count int) error {
+	if count == 0 {
+		return nil
+	}
+	query := client.Query{
+		Query: b.stream.filter, Groups: []int{b.stream.group}, Order: order, Limit: count + 1,
+		Snapshot: matched.Snapshot, AllowIncomplete: matched.AllowIncomplete,
+	}
+	direction := 1
+	if query.Start = match.Time; order == client.Descending {
+		query.Start, query.End, direction = time.Time{}, match.Time.Add(time.Nanosecond), -1
+	}
+	// A range has only times, so the pages start with the other rows of the match's time, and those can be many.
+	page, err := apiClient.Query(ctx, query)
+	for ; err == nil; page, err = apiClient.Continue(ctx, page.NextCursor, client.DefaultLimit) {
+		rows, err := page.DecodeRows()
+		if err != nil {
+			return err
+		}
+		rows = slices.DeleteFunc(rows, func(row client.Row) bool { return compareRows(row, match) != direction })
+		rows = rows[:min(len(rows), count)]
+		b.rows, b.gaps = append(b.rows, rows...), append(b.gaps, page.Gaps...)
+		if count -= len(rows); count == 0 || page.NextCursor == "" {
+			slices.SortFunc(b.rows, compareRows)
+			return nil
+		}
+	}
+	return err
+}
+
+// mergeBlocks joins each block with the previous one of its stream if they have a row in common.
+func mergeBlocks(blocks []contextBlock) (merged [][]client.Row) {
+	lastIndexes := map[stream]int{}
+	for _, block := range blocks {
+		if index, ok := lastIndexes[block.stream]; ok {
+			if overlap, ok := slices.BinarySearchFunc(merged[index], block.rows[0], compareRows); ok {
+				merged[index] = append(merged[index][:overlap], block.rows...)
+				continue
+			}
+		}
+		lastIndexes[block.stream], merged = len(merged), append(merged, block.rows)
+	}
+	return merged
+}
+
+// printBlocks separates blocks and marks matches, except in JSON Lines.
+func (p *rowPrinter) printBlocks(blocks [][]client.Row, matches []client.Row) error {
+	for index, rows := range blocks {
+		var output []byte
+		if index > 0 && !p.isJSON {
+			output = append(p.appendStyled(output, styleDim, "--"), '\n')
+		}
+		for _, row := range rows {
+			if _, isMatch := slices.BinarySearchFunc(matches, row, compareRows); p.isJSON {
+				output = p.appendJSON(output, row.Raw)
+			} else if isMatch {
+				output = p.appendText(p.appendStyled(output, styleBold, "> "), &row)
+			} else {
+				output = p.appendText(append(output, "  "...), &row)
+			}
+			output = append(output, '\n')
+		}
+		if err := p.writeOutput(output); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tovana/tollway/client"
+)
+
+type countFlags struct {
+	Count  bool         `short:"c" help:"Print the number of matching rows."`
+	Bucket durationFlag `placeholder:"DURATION" help:"Count by time buckets of this length."`
+	By     string       `placeholder:"FIELD" help:"Count by the values of this field."`
+}
+
+func (f *countFlags) isSet() bool { return *f != countFlags{} }
+
+func (f *countFlags) printCount(ctx context.Context, apiClient *client.Client, query client.Query, printer *rowPrinter) error {
+	count, err := apiClient.Count(ctx, query, client.Breakdown{Interval: time.Duration(f.Bucket), By: f.By})
+	if err != nil {
+		return err
+	}
+	printer.reportGaps(count.Gaps)
+	if printer.isJSON {
+		return printer.writeOutput(append(printer.appendJSON(nil, []byte(encodeJSON(count))), '\n'))
+	}
+	if f.Bucket == 0 && f.By == "" {
+		return printer.writeOutput(fmt.Appendln(nil, count.Total))
+	}
+	selectCells := func(start, value, count any) (cells []any) {
+		if f.Bucket > 0 {
+			cells = append(cells, start)
+		}
+		if f.By != "" {
+			cells = append(cells, value)
+		}
+		return append(cells, count)
+	}
+	buckets := newTable(selectCells("START", f.By, "COUNT")...)
+	for _, bucket := range count.Buckets {
+		buckets.addRow(selectCells(formatTime(bucket.Start), string(bucket.Value), bucket.Count)...)
+	}
+	return printer.writeOutput([]byte(buckets.String()))
+}
