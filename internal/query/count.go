@@ -8,6 +8,7 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
 )
 
 const (
@@ -26,6 +27,9 @@ type Breakdown struct {
 	// Projection, unless nil, replaces By. A bucket's Value is then the JSON of a row that has only the selected fields.
 	Projection *Projection
 }
+
+// Projection selects the fields by which a count is divided.
+type Projection = segment.Projection
 
 // Bucket identifies a share of a count.
 type Bucket struct {
@@ -83,7 +87,7 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 		if err != nil {
 			return nil, failure.Errorf(failure.InvalidRequest, "by: %w", err)
 		}
-		request.By = &field
+		request.By, request.Projection = &field, &Projection{Node: field.Scope == filter.ScopeNode, Names: []string{field.Name}}
 	}
 	x.cursor.Query.Descending = false
 	x.cursor.Remaining = clampRange(row.NewTimeRange(x.cursor.Query.Start, x.cursor.Query.End), x.cursor.OldestTime)

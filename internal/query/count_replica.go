@@ -24,22 +24,9 @@ var countMethod = rpc.Method[countRequest, countResponse]{Name: "query.count", C
 type countRequest struct {
 	Selection        selection
 	Interval, Origin int64
-	By               *filter.Field
-	Projection       *Projection
-}
-
-// newValueEncoder returns a function that appends the Bucket.Value of a row, or nil if the count needs no field.
-func (r *countRequest) newValueEncoder() func(dst []byte, fetched row.Row) []byte {
-	if r.Projection != nil {
-		return (&projector{Projection: r.Projection}).appendJSON
-	}
-	if r.By == nil {
-		return nil
-	}
-	return func(dst []byte, fetched row.Row) []byte {
-		value, _ := r.By.GetValue(fetched) // An absent field counts as null.
-		return row.AppendValueJSON(dst, value)
-	}
+	// Projection is set if rows are divided by fields, and then selects By unless that is nil.
+	Projection *Projection
+	By         *filter.Field
 }
 
 type countResponse struct {
@@ -125,12 +112,15 @@ func (r *replica) handleCount(ctx context.Context, request *countRequest) (*coun
 
 func (s *session) countSource(ctx context.Context, opened segment.Source, expression *filter.Expression, request *countRequest) (sourceTallies, error) {
 	counter := sourceCounter{
-		breakdown: Breakdown{Interval: request.Interval, Origin: request.Origin}, appendValue: request.newValueEncoder(),
+		breakdown: Breakdown{Interval: request.Interval, Origin: request.Origin}, by: request.By,
 		entryIndexes: map[tallyKey]int{}, valueIndexes: map[string]int{},
+	}
+	if request.Projection != nil {
+		counter.projector = segment.NewProjector(*request.Projection)
 	}
 	scan := segment.ScanRequest{
 		Filter: expression, Snapshot: &request.Selection.Snapshot, Range: request.Selection.Range, Limit: countChunkRows, Yield: s.task.Yield,
-		IsTransient: counter.appendValue == nil, // A breakdown fetches rows, and so reads each block again.
+		IsTransient: counter.projector == nil, // A breakdown fetches rows, and so reads each block again.
 	}
 	for !scan.Range.IsEmpty() && ctx.Err() == nil {
 		result, err := segment.Scan([]segment.Source{opened}, scan)
@@ -148,13 +138,16 @@ func (s *session) countSource(ctx context.Context, opened segment.Source, expres
 type sourceCounter struct {
 	sourceTallies
 	breakdown    Breakdown
-	appendValue  func(dst []byte, fetched row.Row) []byte
+	by           *filter.Field
+	projector    *segment.Projector
 	entryIndexes map[tallyKey]int
 	valueIndexes map[string]int
+	// projectedValues holds the index in Values for each number of projector.
+	projectedValues []int
 }
 
 func (c *sourceCounter) addMatches(opened segment.Source, matches []segment.Match, yield func()) error {
-	if c.appendValue == nil {
+	if c.projector == nil {
 		valueIndex := c.getValueIndex(nil)
 		for index := range matches {
 			c.addMatch(&matches[index], valueIndex)
@@ -165,15 +158,24 @@ func (c *sourceCounter) addMatches(opened segment.Source, matches []segment.Matc
 	for index, match := range matches {
 		keys[index] = match.Key
 	}
-	var text []byte
-	return segment.Fetch(opened, keys, func(fetched row.Row) bool {
-		text = c.appendValue(text[:0], fetched)
-		c.addMatch(&matches[0], c.getValueIndex(text))
+	return c.projector.ProjectRows(opened, keys, func(number int, projected *row.Row) {
+		if projected != nil {
+			c.projectedValues = append(c.projectedValues, c.getValueIndex(c.encodeValue(*projected)))
+		}
+		c.addMatch(&matches[0], c.projectedValues[number])
 		if matches = matches[1:]; len(matches)%yieldRows == 0 {
 			yield()
 		}
-		return true
 	})
+}
+
+// encodeValue returns the Bucket.Value of a projected row.
+func (c *sourceCounter) encodeValue(projected row.Row) []byte {
+	if c.by == nil {
+		return row.AppendJSON(nil, 0, projected)
+	}
+	value, _ := c.by.GetValue(projected) // An absent field counts as null.
+	return row.AppendValueJSON(nil, value)
 }
 
 func (c *sourceCounter) getValueIndex(value []byte) int {

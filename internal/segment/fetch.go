@@ -9,27 +9,11 @@ import (
 // Fetch calls visit with the row of each of keys, which are in either scan order, until visit returns false. The row
 // is valid only during the call. An absent key is a failure.Missing error.
 func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
-	return source.fetchRows(keys, visit)
-}
-
-func (p *Part) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
-	reader := partReader{part: p, cache: p.cache, pacer: new(pacing.Pacer)}
-	return visitRows(keys, visit, func(key row.Key) (*partReader, int, error) {
-		rowIndex, err := reader.seekKey(key)
-		return &reader, rowIndex, err
-	})
-}
-
-// visitRows visits the row of each key. findKey returns the row's index in the current block of a reader, or -1.
-func visitRows(keys []row.Key, visit func(row.Row) bool, findKey func(row.Key) (*partReader, int, error)) error {
-	values := make([]byte, 0, 1024)
+	find, values := source.newRowFinder(), make([]byte, 0, 1024)
 	for _, key := range keys {
-		reader, rowIndex, err := findKey(key)
+		reader, rowIndex, err := find.requireRow(key)
 		if err != nil {
 			return err
-		}
-		if rowIndex < 0 {
-			return failure.Errorf(failure.Missing, "source has no row with key %+v", key)
 		}
 		own, err := reader.readRecord(rowIndex, &values)
 		if err != nil {
@@ -40,6 +24,25 @@ func visitRows(keys []row.Key, visit func(row.Row) bool, findKey func(row.Key) (
 		}
 	}
 	return nil
+}
+
+// rowFinder returns the index of key's row in the current block of a reader, or -1.
+type rowFinder func(key row.Key) (*partReader, int, error)
+
+func (find rowFinder) requireRow(key row.Key) (*partReader, int, error) {
+	reader, rowIndex, err := find(key)
+	if err == nil && rowIndex < 0 {
+		err = failure.Errorf(failure.Missing, "source has no row with key %+v", key)
+	}
+	return reader, rowIndex, err
+}
+
+func (p *Part) newRowFinder() rowFinder {
+	reader := partReader{part: p, cache: p.cache, pacer: new(pacing.Pacer)}
+	return func(key row.Key) (*partReader, int, error) {
+		rowIndex, err := reader.seekKey(key)
+		return &reader, rowIndex, err
+	}
 }
 
 // readRecord returns the own record of a row of the current block. Values from columns are assembled in buffer.

@@ -115,7 +115,7 @@ func AppendFilterFields(dst []filter.Field, expression *filter.Expression) []fil
 	return dst
 }
 
-func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) error {
+func (p *journalPrefix) newRowFinder() rowFinder {
 	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, map[*journalRun]*partReader{}
 	// findRow returns -1 if the run does not have the key inside the prefix.
 	findRow := func(runIndex int, key row.Key) (*partReader, int, error) {
@@ -140,7 +140,7 @@ func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) erro
 		return nil, -1, nil
 	}
 	runIndex := len(p.runs)
-	return visitRows(keys, visit, func(key row.Key) (reader *partReader, rowIndex int, err error) {
+	return func(key row.Key) (reader *partReader, rowIndex int, err error) {
 		// The run of the previous key usually has this one too.
 		if runIndex < len(p.runs) {
 			if reader, rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
@@ -154,7 +154,7 @@ func (p *journalPrefix) fetchRows(keys []row.Key, visit func(row.Row) bool) erro
 			}
 		}
 		return nil, -1, nil
-	})
+	}
 }
 
 // findFirstRun returns the index of the first run that can hold key, or the run count.

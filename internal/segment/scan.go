@@ -15,7 +15,7 @@ import (
 // Source is a sorted set of rows: a *Part, or the result of JournalIndex.GetPrefix.
 type Source interface {
 	addCursors(s *scanner, sourceIndex int)
-	fetchRows(keys []row.Key, visit func(row.Row) bool) error
+	newRowFinder() rowFinder
 }
 
 // ScanRequest selects rows. Every field but Range is optional.
