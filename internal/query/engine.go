@@ -151,6 +151,8 @@ type execution struct {
 	floor int64
 	// skipped holds the names of the unreadable sources that this page reports as gaps.
 	skipped map[string]bool
+	// isStarved is set once a replica has reported that this page's scan mostly waited for a core.
+	isStarved bool
 }
 
 func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {

@@ -54,6 +54,8 @@ type scanResponse struct {
 	Remaining row.Range
 	Stats     segment.Stats
 	Failures  sourceFailures
+	// IsStarved is set if the scan was long, and mostly waited for a core.
+	IsStarved bool
 }
 
 type fetchRequest struct {

@@ -58,6 +58,10 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 			x.getCoveredRange(start, remaining), page.Stats.RowsScanned, len(hits), limit - len(hits), time.Since(startTime), time.Until(x.deadline),
 		})
 	}
+	// Continuations are never refused, so this is what bounds the number of long scans in the cluster.
+	if x.isStarved && x.isFirstPage() && len(hits) < limit && !remaining.IsEmpty() {
+		return nil, failure.Errorf(failure.Overloaded, "the query needs a long scan, and its replicas have no free core; narrow it, or retry later")
+	}
 	if isPastFloor {
 		if remaining.IsEmpty() && len(hits) < limit {
 			return nil, x.newGoneError()
@@ -119,6 +123,7 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 	scanned := planned.keys
 	for _, received := range replies {
 		stats.Add(received.response.Stats)
+		x.isStarved = x.isStarved || received.response.IsStarved
 		switch rest := received.response.Remaining; {
 		case rest.IsEmpty():
 		case descending && rest.High.Compare(scanned.Low) > 0:

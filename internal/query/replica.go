@@ -136,7 +136,7 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 		}
 		return err
 	})
-	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures}, err
+	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved()}, err
 }
 
 func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, error) {
