@@ -10,8 +10,8 @@ import (
 // is valid only during the call. An absent key is a failure.Missing error.
 func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
 	find, values := source.newRowFinder(), make([]byte, 0, 1024)
-	for _, key := range keys {
-		reader, rowIndex, err := find.requireRow(key)
+	for index := range keys {
+		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
 			return err
 		}
@@ -19,7 +19,7 @@ func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
 		if err != nil {
 			return err
 		}
-		if !visit(row.Row{Key: key, Shared: reader.dictionary.getShared(reader.getOrigin(rowIndex).sharedCode), Own: own}) {
+		if !visit(row.Row{Key: keys[index], Shared: reader.getShared(rowIndex), Own: own}) {
 			break
 		}
 	}
@@ -27,19 +27,19 @@ func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
 }
 
 // rowFinder returns the index of key's row in the current block of a reader, or -1.
-type rowFinder func(key row.Key) (*partReader, int, error)
+type rowFinder func(key *row.Key) (*partReader, int, error)
 
-func (find rowFinder) requireRow(key row.Key) (*partReader, int, error) {
+func (find rowFinder) requireRow(key *row.Key) (*partReader, int, error) {
 	reader, rowIndex, err := find(key)
 	if err == nil && rowIndex < 0 {
-		err = failure.Errorf(failure.Missing, "source has no row with key %+v", key)
+		err = failure.Errorf(failure.Missing, "source has no row with key %+v", *key)
 	}
 	return reader, rowIndex, err
 }
 
 func (p *Part) newRowFinder() rowFinder {
 	reader := partReader{part: p, cache: p.cache, pacer: new(pacing.Pacer)}
-	return func(key row.Key) (*partReader, int, error) {
+	return func(key *row.Key) (*partReader, int, error) {
 		rowIndex, err := reader.seekKey(key)
 		return &reader, rowIndex, err
 	}
@@ -58,9 +58,9 @@ func (r *partReader) readRecord(rowIndex int, buffer *[]byte) (row.Record, error
 }
 
 // seekKey loads the block with the first copy of key and returns its row index, or -1 if the part has no such row.
-func (r *partReader) seekKey(key row.Key) (int, error) {
+func (r *partReader) seekKey(key *row.Key) (int, error) {
 	if b := r.block; b == nil || key.Time <= b.times[0] || key.Time >= b.times[len(b.times)-1] {
-		blockIndex, err := r.findBlock(key)
+		blockIndex, err := r.findBlock(*key)
 		if err != nil || blockIndex == len(r.part.blocks) || r.part.blocks[blockIndex].minTime > key.Time {
 			return -1, err
 		}

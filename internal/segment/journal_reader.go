@@ -118,7 +118,7 @@ func AppendFilterFields(dst []filter.Field, expression *filter.Expression) []fil
 func (p *journalPrefix) newRowFinder() rowFinder {
 	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, map[*journalRun]*partReader{}
 	// findRow returns -1 if the run does not have the key inside the prefix.
-	findRow := func(runIndex int, key row.Key) (*partReader, int, error) {
+	findRow := func(runIndex int, key *row.Key) (*partReader, int, error) {
 		run := p.runs[runIndex]
 		if key.Time < run.minTime || key.Time > run.maxTime {
 			return nil, -1, nil
@@ -140,7 +140,7 @@ func (p *journalPrefix) newRowFinder() rowFinder {
 		return nil, -1, nil
 	}
 	runIndex := len(p.runs)
-	return func(key row.Key) (reader *partReader, rowIndex int, err error) {
+	return func(key *row.Key) (reader *partReader, rowIndex int, err error) {
 		// The run of the previous key usually has this one too.
 		if runIndex < len(p.runs) {
 			if reader, rowIndex, err = findRow(runIndex, key); rowIndex >= 0 || err != nil {
@@ -158,7 +158,7 @@ func (p *journalPrefix) newRowFinder() rowFinder {
 }
 
 // findFirstRun returns the index of the first run that can hold key, or the run count.
-func (p *journalPrefix) findFirstRun(key row.Key) int {
+func (p *journalPrefix) findFirstRun(key *row.Key) int {
 	p.index.mutex.Lock()
 	offset, ok := p.index.firstOffsets[hashRequest(key.Node, key.Sequence)]
 	p.index.mutex.Unlock()

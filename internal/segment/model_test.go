@@ -282,6 +282,17 @@ func compareScan(t testing.TB, sources []Source, request ScanRequest, model []mo
 func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Row) error {
 	t.Helper()
 	isEqual := func(a, b row.Record) bool { return bytes.Equal(a.Shape, b.Shape) && bytes.Equal(a.Values, b.Values) }
+	var text []byte
+	remaining, encoder := expected, new(row.JSONEncoder)
+	if err := FetchJSON(source, keys, 3, &text, func() bool {
+		if expectedText := encoder.Append(nil, 3, remaining[0]); !bytes.Equal(text, expectedText) {
+			t.Fatalf("fetched %s, expected %s", text, expectedText)
+		}
+		text, remaining = text[:0], remaining[1:]
+		return true
+	}); err != nil {
+		return err
+	}
 	err := Fetch(source, keys, func(actual row.Row) bool {
 		if actual.Key != expected[0].Key || !isEqual(actual.Own, expected[0].Own) || !isEqual(actual.Shared, expected[0].Shared) {
 			t.Fatalf("fetched %+v, expected %+v", actual, expected[0])
@@ -289,8 +300,8 @@ func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Ro
 		expected = expected[1:]
 		return true
 	})
-	if err == nil && len(expected) > 0 {
-		t.Fatalf("fetch omitted %d rows", len(expected))
+	if err == nil && len(expected)+len(remaining) > 0 {
+		t.Fatalf("Fetch omitted %d rows, and FetchJSON %d", len(expected), len(remaining))
 	}
 	return err
 }

@@ -56,7 +56,8 @@ func NewProjector(projection Projection) *Projector {
 // number is new.
 func (p *Projector) ProjectRows(source Source, keys []row.Key, visit func(number int, projected *row.Row)) error {
 	find, dictionaries := source.newRowFinder(), map[*dictionary]*dictionaryProjection{}
-	for _, key := range keys {
+	for index := range keys {
+		key := &keys[index]
 		reader, rowIndex, err := find.requireRow(key)
 		if err != nil {
 			return err

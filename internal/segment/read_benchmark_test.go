@@ -12,9 +12,8 @@ const benchmarkCacheSize = 300 << 20
 
 // pageReader does a replica's work for a page: scan, fetch and JSON.
 type pageReader struct {
-	encoder row.JSONEncoder
-	keys    []row.Key
-	text    []byte
+	keys []row.Key
+	text []byte
 }
 
 func (p *pageReader) readPage(b *testing.B, sources []Source, request ScanRequest) {
@@ -28,10 +27,7 @@ func (p *pageReader) readPage(b *testing.B, sources []Source, request ScanReques
 				p.keys = append(p.keys, match.Key)
 			}
 		}
-		requireNoError(b, Fetch(source, p.keys, func(fetched row.Row) bool {
-			p.text = p.encoder.Append(p.text, 0, fetched)
-			return true
-		}))
+		requireNoError(b, FetchJSON(source, p.keys, 0, &p.text, func() bool { return true }))
 	}
 	b.ReportMetric(float64(len(result.Matches)), "matches")
 	b.ReportMetric(float64(result.RowsScanned), "rows-scanned")

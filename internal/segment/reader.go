@@ -11,9 +11,6 @@ import (
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-// nearbyRows is the distance from its previous result within which findRow searches first.
-const nearbyRows = 8
-
 // partReader holds one block of a part and its dictionary, for one goroutine. If journal is set instead of part,
 // the block is a run of a journal.
 type partReader struct {
@@ -26,7 +23,7 @@ type partReader struct {
 	block      *block
 	blockIndex int
 	dictionary *dictionary
-	// foundRow is the last result of findRow.
+	// foundRow is the last result of findKey.
 	foundRow int
 
 	// isTransient makes the reader add nothing to the cache, and decode columns into pooled memory.
@@ -167,6 +164,10 @@ func (r *partReader) getOrigin(rowIndex int) *origin {
 	return &r.dictionary.origins[r.block.originCodes[rowIndex]]
 }
 
+func (r *partReader) getShared(rowIndex int) row.Record {
+	return r.dictionary.getShared(r.getOrigin(rowIndex).sharedCode)
+}
+
 func (r *partReader) getKey(rowIndex int) row.Key {
 	return r.getOrigin(rowIndex).getKey(r.block.times[rowIndex], r.block.indexes[rowIndex])
 }
@@ -193,25 +194,46 @@ func (r *partReader) readRow(rowIndex int, values []byte) (codedRow, error) {
 
 // findRow returns the index of the first row of the current block whose key is at least key, or the row count.
 func (r *partReader) findRow(key row.Key) int {
-	times, start, end := r.block.times, 0, len(r.block.times)
-	// Fetch mostly asks for a row near the previous one.
-	if low, high := r.foundRow-nearbyRows, r.foundRow+nearbyRows; low >= 0 && high < end && times[low] < key.Time && key.Time < times[high] {
-		start, end = low, high
-	}
-	offset, hasTime := slices.BinarySearch(times[start:end], key.Time)
-	if start += offset; hasTime && r.getKey(start).Compare(key) < 0 {
-		start += sort.Search(end-start, func(offset int) bool { return r.getKey(start+offset).Compare(key) >= 0 })
-	}
-	r.foundRow = start
-	return start
+	start, _ := slices.BinarySearch(r.block.times, key.Time)
+	return r.skipLesserKeys(start, &key)
 }
 
-// findKey returns the index of the first row of the current block that has key, or -1.
-func (r *partReader) findKey(key row.Key) int {
-	if rowIndex := r.findRow(key); rowIndex < len(r.block.times) && r.getKey(rowIndex) == key {
-		return rowIndex
+// skipLesserKeys is findRow, given the index of the first row whose time is at least that of key.
+func (r *partReader) skipLesserKeys(start int, key *row.Key) int {
+	times := r.block.times
+	if start == len(times) || times[start] != key.Time || r.getKey(start).Compare(*key) >= 0 {
+		return start
 	}
-	return -1
+	return start + sort.Search(len(times)-start, func(offset int) bool { return r.getKey(start+offset).Compare(*key) >= 0 })
+}
+
+// findKey returns the index of the first row of the current block that has key, or -1. It searches in growing steps
+// from its previous result, because a fetch asks for rows in scan order.
+func (r *partReader) findKey(key *row.Key) int {
+	times := r.block.times
+	low, high := min(r.foundRow, len(times)), min(r.foundRow, len(times))
+	for step := 1; low > 0 && times[low-1] >= key.Time; step *= 2 {
+		low, high = max(0, low-step), low-1
+	}
+	for step := 1; high < len(times) && times[high] < key.Time; step *= 2 {
+		low, high = high+1, min(len(times), high+step)
+	}
+	if low < high {
+		offset, _ := slices.BinarySearch(times[low:high], key.Time)
+		low += offset
+	}
+	if low == len(times) || !r.hasKey(low, key) {
+		if low = r.skipLesserKeys(low, key); low == len(times) || !r.hasKey(low, key) {
+			return -1
+		}
+	}
+	r.foundRow = low
+	return low
+}
+
+func (r *partReader) hasKey(rowIndex int, key *row.Key) bool {
+	o := r.getOrigin(rowIndex)
+	return r.block.times[rowIndex] == key.Time && r.block.indexes[rowIndex] == key.Index && o.sequence == key.Sequence && o.node == key.Node
 }
 
 // findBlock returns the index of the first block whose last key is at least key, or the block count. The index has

@@ -56,9 +56,16 @@ func (c *Column) reset(kind row.Kind) { c.Kind, c.terminatorSize, c.words = kind
 // GetEntryIndex returns the entry of the value at valueIndex.
 func (c *Column) GetEntryIndex(valueIndex uint32) uint32 {
 	if c.IsDictionary {
-		return min(uint32(c.codes.getNumber(valueIndex)), uint32(c.EntryCount-1))
+		return c.getCode(valueIndex)
 	}
 	return valueIndex
+}
+
+// getCode is GetEntryIndex for a dictionary.
+func (c *Column) getCode(valueIndex uint32) uint32 {
+	group := &c.codes.groups[valueIndex/groupSize]
+	position := group.start + valueIndex%groupSize*group.width
+	return min(uint32(group.base+c.codes.divisor*c.codes.bits.getShortBits(position, group.width)), uint32(c.EntryCount-1))
 }
 
 // unpackEntryIndexes sets each element of entryIndexes to the entry of the value at its index.
@@ -73,7 +80,7 @@ func (c *Column) unpackEntryIndexes(entryIndexes []uint32) {
 	for groupIndex, group := range c.codes.groups {
 		target := entryIndexes[groupIndex*groupSize : min(len(entryIndexes), (groupIndex+1)*groupSize)]
 		for index := range target {
-			target[index] = min(uint32(group.base+divisor*bits.getBits(group.start, group.width)), last)
+			target[index] = min(uint32(group.base+divisor*bits.getShortBits(group.start, group.width)), last)
 			group.start += group.width
 		}
 	}
@@ -111,7 +118,7 @@ func (c *Column) getBytes(entryIndex uint32) []byte {
 // appendEntry appends the data of an entry that is a template or a number.
 func (c *Column) appendEntry(dst []byte, entryIndex uint32, rowTime int64) []byte {
 	if c.representation == entriesTemplated {
-		return c.templates.appendEntry(dst, entryIndex, nil)
+		return c.templates.appendEntry(dst, entryIndex)
 	}
 	switch number := c.numbers.getNumber(entryIndex); {
 	case c.Kind == row.KindInt:

@@ -14,27 +14,11 @@ func spreadDecimal(number uint64) uint64 {
 	return (pairs-10*tens)<<8 | tens
 }
 
-// putShortDecimal writes a number below 1e8, and returns its length.
-func putShortDecimal(dst *[maxNumberDigits]byte, number uint64) int {
-	digits := spreadDecimal(number)
+// putDigits writes a result of spreadDecimal without its leading zeros, and returns the length.
+func putDigits(dst *[maxNumberDigits]byte, digits uint64) int {
 	zeroCount := bits.TrailingZeros64(digits|1<<56) / 8
 	binary.LittleEndian.PutUint64(dst[:], (digits+lowBits*'0')>>(8*zeroCount&63))
 	return 8 - zeroCount
-}
-
-// putNumber writes at most maxNumberDigits digits of a hexadecimal number, or of a decimal of at least 1e8, and
-// returns their count.
-func putNumber(dst *[maxNumberDigits]byte, format byte, number uint64) int {
-	if format == formatDecimal {
-		length := putShortDecimal(dst, number/1e8%1e8)
-		binary.LittleEndian.PutUint64(dst[length:], spreadDecimal(number%1e8)+lowBits*'0')
-		return length + 8
-	}
-	length := int(format-formatHex) + 1
-	number <<= uint(64-4*length) & 63
-	binary.BigEndian.PutUint64(dst[:], formatHexDigits(number>>32))
-	binary.BigEndian.PutUint64(dst[8:], formatHexDigits(number&(1<<32-1)))
-	return length
 }
 
 // formatHexDigits returns the eight hexadecimal digits of a 32-bit number, the first in the highest byte.

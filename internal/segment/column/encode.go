@@ -54,8 +54,8 @@ func (e *Encoder) prepareColumn(c *preparedColumn, kind row.Kind, buffer []byte,
 	e.Pacer.AddWork(10 * len(entries))
 }
 
-// getCode is GetEntryIndex before the codes are packed.
-func (c *preparedColumn) getCode(valueIndex int) uint64 {
+// getPreparedCode is GetEntryIndex before the codes are packed.
+func (c *preparedColumn) getPreparedCode(valueIndex int) uint64 {
 	if c.IsDictionary {
 		return c.entryIndexes[valueIndex]
 	}

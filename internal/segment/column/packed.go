@@ -31,8 +31,13 @@ const bitMargin = 9
 
 // getBits returns the width bits at position. width is at most 64.
 func (s bitString) getBits(position, width uint32) uint64 {
-	stored := (*[bitMargin]byte)(s[position/8:])
-	return (binary.LittleEndian.Uint64(stored[:])>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<width - 1)
+	stored := s[position/8:][:bitMargin:bitMargin]
+	return (binary.LittleEndian.Uint64(stored)>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<width - 1)
+}
+
+// getShortBits is getBits for a width of at most 31.
+func (s bitString) getShortBits(position, width uint32) uint64 {
+	return binary.LittleEndian.Uint64(s[position/8:position/8+8:position/8+8]) >> (position % 8) & (1<<(width%32) - 1)
 }
 
 // packBits replaces the content of buffer with each of numbers in as many bits as its element of widths.

@@ -2,6 +2,7 @@ package column
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -100,52 +101,81 @@ func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
 	return len(descriptors) == 0
 }
 
-// appendEntry appends the string at entryIndex. A malformed one is cut soon after it exceeds row.MaxRowSize. If words
-// is not nil, the numbers are appended there too, each followed by a zero.
-func (t *templateTable) appendEntry(dst []byte, entryIndex uint32, words *[]byte) []byte {
-	code, position, limit := t.codes[entryIndex], t.starts[entryIndex], len(dst)+row.MaxRowSize
-	templates, start := t.column.data[:len(t.column.data)+chunkMargin], t.column.offsets[code]
-	for pieceIndex := t.summaries[code].firstPiece; ; pieceIndex++ {
-		piece := &t.pieces[pieceIndex]
-		length := int(piece.end - start)
-		if cap(dst)-len(dst) < length+chunkMargin {
-			dst = slices.Grow(dst, length+chunkMargin)
-		}
+// appendEntry appends the string at entryIndex, or nothing if that is malformed and far above row.MaxRowSize.
+func (t *templateTable) appendEntry(dst []byte, entryIndex uint32) []byte {
+	for {
 		output := dst[len(dst):cap(dst)]
-		if *(*[chunkMargin]byte)(output) = [chunkMargin]byte(templates[start:]); length > chunkMargin {
-			copy(output, templates[start:piece.end])
-		}
-		if piece.format == 0 {
+		if length, _ := t.putEntry(output, nil, entryIndex); length >= 0 {
 			return dst[:len(dst)+length]
 		}
+		if len(output) > 2*row.MaxRowSize {
+			return dst
+		}
+		dst = slices.Grow(dst, 2*len(output)+4*decodeMargin)
+	}
+}
+
+// putEntry writes the string at entryIndex and returns its length, or -1 if output is too short. Unless words is nil,
+// it is at least as long as output, and receives the string's numbers, each followed by a zero.
+//
+// It is the inner loop of every page. It makes no call, so that its state stays in registers.
+func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (length, wordsLength int) {
+	code, position := t.codes[entryIndex], t.starts[entryIndex]
+	templates, start, pieces := t.column.data[:cap(t.column.data)], int(t.column.offsets[code]), t.pieces[t.summaries[code].firstPiece:]
+	for pieceIndex := range pieces {
+		piece := &pieces[pieceIndex]
+		size := int(piece.end) - start
+		if length+size+decodeMargin > len(output) {
+			return -1, 0
+		}
+		copyChunks(output, length, templates, start, size)
+		if length += size; piece.format == 0 {
+			break
+		}
 		number := piece.base + t.bits.getBits(position, uint32(piece.width))
-		if start, position = piece.end+2, position+uint32(piece.width); piece.mode == modeIndirect {
+		if start, position = int(piece.end)+2, position+uint32(piece.width); piece.mode == modeIndirect {
 			number = t.repeated.getNumber(min(uint32(number), t.repeatedCount-1))
 		}
-		digits := (*[maxNumberDigits]byte)(output[length:])
-		var digitCount int
+		digits := (*[maxNumberDigits]byte)(output[length : length+maxNumberDigits : length+maxNumberDigits])
 		switch {
 		case piece.format == formatDecimal && number < 1e8:
-			digitCount = putShortDecimal(digits, number)
+			size = putDigits(digits, spreadDecimal(number))
+		case piece.format == formatDecimal:
+			size = putDigits(digits, spreadDecimal(number/1e8%1e8)) + 8
+			binary.LittleEndian.PutUint64(digits[size-8:], spreadDecimal(number%1e8)+lowBits*'0')
 		case piece.format != formatText:
-			digitCount = putNumber(digits, piece.format, number)
+			size = int(piece.format-formatHex) + 1
+			number <<= uint(64-4*size) & 63
+			binary.BigEndian.PutUint64(digits[:], formatHexDigits(number>>32))
+			binary.BigEndian.PutUint64(digits[8:], formatHexDigits(number&(1<<32-1)))
 		default:
-			if dst = append(dst[:len(dst)+length], t.texts.getBytes(min(uint32(number), uint32(t.texts.EntryCount-1)))...); len(dst) > limit {
-				return dst
+			bounds := t.texts.offsets[min(uint32(number), uint32(t.texts.EntryCount-1)):]
+			if size = int(bounds[1]-bounds[0]) - 1; length+size+decodeMargin > len(output) {
+				return -1, 0
 			}
+			copyChunks(output, length, t.texts.data[:cap(t.texts.data)], int(bounds[0]), size)
+			length += size
 			continue
 		}
-		if dst = dst[:len(dst)+length+digitCount]; words != nil {
-			word := slices.Grow(*words, maxNumberDigits+1)
-			target := word[len(word):][:maxNumberDigits+1]
-			*(*[maxNumberDigits]byte)(target), target[digitCount] = *digits, 0
-			*words = word[:len(word)+digitCount+1]
+		if length += size; words != nil {
+			*(*[maxNumberDigits]byte)(words[wordsLength:]), words[wordsLength+size] = *digits, 0
+			wordsLength += size + 1
 		}
+	}
+	return length, wordsLength
+}
+
+// copyChunks copies at least size bytes, and under chunkMargin more. The compiler inlines a move of at most 16 bytes.
+func copyChunks(dst []byte, dstOffset int, src []byte, srcOffset, size int) {
+	for end := srcOffset + size; srcOffset < end; dstOffset, srcOffset = dstOffset+32, srcOffset+32 {
+		to, from := dst[dstOffset:dstOffset+32:dstOffset+32], src[srcOffset:srcOffset+32:srcOffset+32]
+		*(*[16]byte)(to) = [16]byte(from)
+		*(*[16]byte)(to[16:]) = [16]byte(from[16:])
 	}
 }
 
 // Expand replaces the templates of c, if it has any, with their strings, and keeps their words for GetWords. It
-// reports whether the strings fit in MaxStreamSize.
+// reports whether the strings are not far above MaxStreamSize.
 func (c *Column) Expand(pacer *pacing.Pacer) bool {
 	if c.representation != entriesTemplated {
 		return true
@@ -153,12 +183,21 @@ func (c *Column) Expand(pacer *pacing.Pacer) bool {
 	t := c.templates
 	c.words = append(append(c.words[:0], t.column.data...), t.texts.data...)
 	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], resize(c.offsets, c.EntryCount+1)
-	for entryIndex := range uint32(c.EntryCount) {
-		if c.data = append(t.appendEntry(c.data, entryIndex, &c.words), 0); len(c.data) > MaxStreamSize {
-			return false
+	for entryIndex := uint32(0); entryIndex < uint32(c.EntryCount); {
+		output := c.data[len(c.data):cap(c.data)]
+		c.words = slices.Grow(c.words, len(output)+1)
+		length, wordsLength := t.putEntry(output, c.words[len(c.words):cap(c.words)], entryIndex)
+		if length < 0 {
+			if cap(c.data) > 2*MaxStreamSize {
+				return false
+			}
+			c.data = slices.Grow(c.data, cap(c.data)+4*decodeMargin)
+			continue
 		}
-		c.offsets[entryIndex+1] = uint32(len(c.data))
-		pacer.AddWork(len(c.data) - int(c.offsets[entryIndex]))
+		c.data, c.words = append(c.data[:len(c.data)+length], 0), c.words[:len(c.words)+wordsLength]
+		entryIndex++
+		c.offsets[entryIndex] = uint32(len(c.data))
+		pacer.AddWork(length)
 	}
 	return true
 }

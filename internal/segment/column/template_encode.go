@@ -50,7 +50,7 @@ func (e *Encoder) appendTemplated(dst []byte, c *Column) []byte {
 	e.prepareColumn(&t.column, row.KindString, t.templates, t.spans, nil)
 	e.prepareColumn(&t.texts, row.KindString, c.data, t.textSpans, nil)
 	for index, span := range t.textSpans {
-		t.variables[span.RowIndex] = t.texts.getCode(index)
+		t.variables[span.RowIndex] = t.texts.getPreparedCode(index)
 	}
 	t.assignSlots()
 	t.summarizeSlots()
@@ -79,7 +79,7 @@ func (t *templateEncoder) assignSlots() {
 	t.firstSlots, t.slotIndexes = t.firstSlots[:0], resize(t.slotIndexes, len(t.variables)+unrolledCount)
 	rest, slotCount := t.slotIndexes, uint32(0)
 	for index, span := range t.spans {
-		code := t.column.getCode(index)
+		code := t.column.getPreparedCode(index)
 		if int(code) == len(t.firstSlots) {
 			t.firstSlots, slotCount = append(t.firstSlots, slotCount), slotCount+span.RowIndex
 		}
