@@ -31,7 +31,7 @@ func (w *Writer) identifyRequest(idempotencyKey string, body []byte) (row.Reques
 		return options, failure.Errorf(failure.Unavailable, "node %d has not received the catalog yet", w.Self.Node)
 	}
 	if idempotencyKey == "" {
-		incarnation := uint64(w.Self.Incarnation)
+		incarnation := uint64(w.Self.Incarnation + generation.Restore.IncarnationOffset)
 		low, carry := bits.Add64(incarnation<<counterBits, w.requestCount.Add(1), 0)
 		options.Node, options.Sequence = w.Self.Node, row.Sequence{High: incarnation>>(64-counterBits) + carry, Low: low}
 		return options, nil
