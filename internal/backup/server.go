@@ -1,13 +1,29 @@
-// Package backup copies one generation out of a cluster, and restores it into an empty one.
 package backup
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"time"
 
+	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/store"
 )
+
+const (
+	// quorumTimeout bounds a wait for the catalog or for the replicas of shards, so that the command tries another node.
+	quorumTimeout = 10 * time.Second
+	// batchesReplySize is the size after which an answer takes no further batch.
+	batchesReplySize = 4 << 20
+)
+
+var errReplyFull = errors.New("reply is full")
 
 // Server is the side of backup and restore that runs in a node.
 type Server struct {
@@ -17,4 +33,110 @@ type Server struct {
 }
 
 // Register adds the routes to mux.
-func (Server) Register(*http.ServeMux) {}
+func (s Server) Register(mux *http.ServeMux) {
+	snapshotRoute.handle(mux, s.takeSnapshot)
+	sourcesRoute.handle(mux, s.listSources)
+	partRoute.handle(mux, s.readPart)
+	batchesRoute.handle(mux, s.readBatches)
+	beginRoute.handle(mux, s.beginRestore)
+	stepRoute.handle(mux, s.restoreStep)
+}
+
+// takeSnapshot fixes a set of rows that has every row committed before the call.
+func (s Server) takeSnapshot(ctx context.Context, _ *struct{}) (snapshotReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	generation, err := s.Member.ReadLatest(ctx)
+	if err != nil {
+		return snapshotReply{}, err
+	}
+	reply := snapshotReply{generation.Settings.ClusterID, generation.Number, time.Now().UnixNano(), generation.LastShard, nil}
+	for _, group := range generation.Groups {
+		reply.Groups = append(reply.Groups, groupSnapshot{catalog.Snapshot{LastShard: generation.LastShard}, group.SumSealedRows()})
+	}
+	// The shards of a group are in the order of their IDs, which its frontiers need.
+	unsealed := slices.DeleteFunc(slices.Collect(generation.Shards()), func(shard *catalog.Shard) bool { return shard.Seal != nil })
+	for index, frontier := range s.Journals.GetFrontiers(ctx, unsealed) {
+		shard := unsealed[index]
+		if frontier.Err != nil {
+			return snapshotReply{}, fmt.Errorf("get the frontier of shard %d: %w", shard.ID, frontier.Err)
+		}
+		group := &reply.Groups[shard.Group]
+		group.Snapshot.Frontiers = append(group.Snapshot.Frontiers, row.Position{Shard: shard.ID, Offset: frontier.Prefix.Length})
+		group.Summary.Add(frontier.Prefix.Summary)
+	}
+	return reply, nil
+}
+
+// listSources pins the latest generation for one pin timeout. A slower backup lists its sources again.
+func (s Server) listSources(ctx context.Context, request *sourcesRequest) (sourceList, error) {
+	catalogCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if _, err := s.Member.ReadLatest(catalogCtx); err != nil {
+		return sourceList{}, err
+	}
+	generation := s.Member.Pins.PinCurrent()
+	if int(request.Group) >= len(generation.Groups) {
+		return sourceList{}, failure.Errorf(failure.InvalidRequest, "group %d does not exist", request.Group)
+	}
+	group := generation.Groups[request.Group]
+	list := sourceList{Generation: generation.Number, Floor: generation.Floor, Gaps: group.Gaps}
+	for _, node := range generation.Nodes {
+		list.MaxIncarnation = max(list.MaxIncarnation, node.Incarnation+generation.Restore.IncarnationOffset)
+	}
+	for _, journal := range group.Journals {
+		if journal.Shards[0].ID <= request.Snapshot.LastShard {
+			list.Journals = append(list.Journals, journal)
+		}
+	}
+	for _, segment := range group.Segments {
+		list.Parts = append(list.Parts, segment.Parts...)
+	}
+	parts, err := s.Store.ExpandPages(ctx, generation, list.Parts)
+	list.Parts = slices.DeleteFunc(parts, func(part *catalog.Part) bool { return part.Info.MinShard > request.Snapshot.LastShard })
+	return list, err
+}
+
+func (s Server) readPart(ctx context.Context, request *partRequest) ([]byte, error) {
+	generation, err := s.catchUp(ctx, request.Generation)
+	if err != nil {
+		return nil, err
+	}
+	if int(request.Part.Copyset) >= len(generation.Copysets) {
+		return nil, failure.Errorf(failure.InvalidRequest, "copyset %d does not exist", request.Part.Copyset)
+	}
+	content, err := s.Store.ReadPart(ctx, generation, &request.Part)
+	return content, markGone(err)
+}
+
+func (s Server) readBatches(ctx context.Context, request *batchesRequest) (batches [][]byte, err error) {
+	if _, err := s.catchUp(ctx, request.Generation); err != nil {
+		return nil, err
+	}
+	size := 0
+	err = s.Journals.ReadShard(ctx, &request.Shard, request.From, request.To, func(_ uint32, batch []byte) error {
+		if size >= batchesReplySize {
+			return errReplyFull
+		}
+		batches, size = append(batches, slices.Clone(batch)), size+len(batch)
+		return nil
+	})
+	if len(batches) > 0 {
+		return batches, nil // The next call meets any error again.
+	}
+	return nil, markGone(err)
+}
+
+func (s Server) catchUp(ctx context.Context, number uint64) (*catalog.Generation, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	return s.Member.CatchUp(ctx, number)
+}
+
+// markGone keeps the client from repeating a read of a source that no node has, as after its reclaim.
+func markGone(err error) error {
+	if failure.GetCode(err) == failure.Missing {
+		return failure.Errorf(failure.Gone, "%w", err)
+	}
+	return err
+}

@@ -143,8 +143,8 @@ func (e *FinishRestoreStep) applyTo(g *Generation) error {
 	if g.HasUnsealedShardsThrough(g.Restore.LastShard) {
 		return newConflict("the frontier of an unsealed shard up to %d would hide restored rows", g.Restore.LastShard)
 	}
-	if _, err := g.removeBuild(e.Build); err != nil {
-		return err
+	if build, err := g.removeBuild(e.Build); err != nil || build.Windows != e.GetWindows() || len(e.Parts) == 0 {
+		return newConflict("build %d is not running step %d, or has no part", e.Build, e.Index)
 	}
 	if err := g.checkPlacement(e.Nodes); err != nil {
 		return err
@@ -153,15 +153,16 @@ func (e *FinishRestoreStep) applyTo(g *Generation) error {
 	if err != nil {
 		return err
 	}
+	segment := &Segment{FirstWindow: group.NextWindow, LastWindow: group.NextWindow, OpenTime: math.MaxInt64}
 	parts, copyset := make([]*Part, len(e.Parts)), g.allocateCopyset(e.Nodes)
 	for index, info := range e.Parts {
-		if info.MaxShard > g.Restore.LastShard {
-			return newConflict("a restored part has shard %d, above the backup's last shard %d", info.MaxShard, g.Restore.LastShard)
+		if info.MaxShard > g.Restore.LastShard || info.IsPage() {
+			return newConflict("a restored file is a page, or its shard %d is above the backup's last shard %d", info.MaxShard, g.Restore.LastShard)
 		}
 		parts[index] = &Part{ID: PartID{e.Build, uint32(index)}, Copyset: copyset, Info: info}
+		// Even a part of late rows ends near its original window.
+		segment.OpenTime, segment.CloseTime = min(segment.OpenTime, info.Summary.MaxTime), max(segment.CloseTime, info.Summary.MaxTime)
 	}
-	openTime := group.GetActiveJournal().OpenTime
-	segment := &Segment{FirstWindow: group.NextWindow, LastWindow: group.NextWindow, OpenTime: openTime, CloseTime: openTime}
 	segment.setParts(parts)
 	group.Segments = appendCopy(group.Segments, segment)
 	group.NextWindow++

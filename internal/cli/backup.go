@@ -1,7 +1,66 @@
 package cli
 
-import "errors"
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
 
-type backupCommand struct{}
+	"github.com/gofrs/flock"
 
-func (*backupCommand) Run() error { return errors.ErrUnsupported }
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/backup"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+// transferTimeout bounds one attempt to transfer a part, or a few small ones.
+const transferTimeout = 2 * time.Minute
+
+// backupFlags are the flags that backup and restore share.
+type backupFlags struct {
+	Client    clientFlags `embed:""`
+	Directory string      `arg:"" help:"Directory of the backup."`
+	Streams   int         `default:"8" help:"Number of concurrent transfers."`
+}
+
+// runLocked runs an operation while it holds a lock on the directory, which must exist, and prints the result.
+func (f backupFlags) runLocked(streams Streams, tryLock func(*flock.Flock) (bool, error), verb string, run func(backup.Options) (*backup.Result, error)) error {
+	if f.Streams < 1 {
+		return fmt.Errorf("--streams is %d, expected at least 1", f.Streams)
+	}
+	lock := flock.New(f.Directory, flock.SetFlag(os.O_RDONLY))
+	if isLocked, err := tryLock(lock); err != nil {
+		return err
+	} else if !isLocked {
+		return fmt.Errorf("another backup or restore is using %s", f.Directory)
+	}
+	defer lock.Close()
+	cluster, err := f.Client.newClient(client.WithAttemptTimeout(transferTimeout))
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	result, err := run(backup.Options{Cluster: cluster, StreamCount: f.Streams})
+	if err != nil {
+		return err
+	}
+	manifest, totals := result.Manifest, result.Manifest.GetTotals()
+	return streams.writeOutput(fmt.Appendf(nil, "%s backup %s of generation %d at %s: %d stored rows, %d gaps, %d files, %d bytes\ntransferred %d bytes in %s\n",
+		verb, manifest.ID, manifest.Generation, manifest.Time.Format(time.RFC3339), totals.Rows.RowCount, totals.GapCount, totals.FileCount, totals.Size,
+		result.TransferredSize, time.Since(startTime).Round(time.Millisecond)))
+}
+
+type backupCommand struct {
+	Flags     backupFlags `embed:""`
+	AllowGaps bool        `help:"Back up a cluster that has recorded gaps. A restore records them again."`
+}
+
+func (c *backupCommand) Run(ctx context.Context, streams Streams) error {
+	directory, err := vfs.NewOS(c.Flags.Directory)
+	if err != nil {
+		return err
+	}
+	return c.Flags.runLocked(streams, (*flock.Flock).TryLock, "created", func(options backup.Options) (*backup.Result, error) {
+		return backup.Create(ctx, options, directory, c.AllowGaps)
+	})
+}

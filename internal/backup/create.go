@@ -1,0 +1,246 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+// maxLateness is the distance from its window beyond which a journal's row goes to a part for late or future rows.
+const maxLateness = int64(time.Minute)
+
+var errFirstFailure = errors.New("a source failed for the first time")
+
+// copyFunc stores the snapshot's rows of one source in the directory.
+type copyFunc func(context.Context) ([]catalog.PartInfo, error)
+
+// source is a part or a journal that holds rows of the snapshot.
+type source struct {
+	name     string
+	group    row.GroupID
+	maxTime  int64
+	copyRows copyFunc
+
+	parts               []catalog.PartInfo
+	isCopied, hasFailed bool
+}
+
+func (s *source) copyOnce(ctx context.Context) (err error) {
+	if s.isCopied {
+		return nil
+	}
+	s.parts, err = s.copyRows(ctx)
+	switch {
+	case err == nil:
+		s.isCopied = true
+		return nil
+	case !s.hasFailed:
+		s.hasFailed = true
+		return errFirstFailure
+	}
+	return fmt.Errorf("copy %s: %w", s.name, err)
+}
+
+// creation is one run of Create.
+type creation struct {
+	Options
+	directory writableDirectory
+	snapshot  snapshotReply
+	// sources holds, by name, the sources of every generation that was listed.
+	sources     map[string]*source
+	writtenSize atomic.Int64
+}
+
+// Create replaces the directory's backup with one of every row that was committed before the call. After an error or
+// a crash the directory holds the previous backup or the new one. Without allowGaps, a recorded gap is an error.
+func Create(ctx context.Context, options Options, directory vfs.FS, allowGaps bool) (*Result, error) {
+	c := &creation{Options: options, directory: writableDirectory{directory}, sources: map[string]*source{}}
+	previous, err := readManifest(c.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; remove the file to replace that backup", err)
+	}
+	if c.snapshot, err = snapshotRoute.call(ctx, c.Cluster, struct{}{}); err != nil {
+		return nil, err
+	}
+	if previous != nil && previous.ClusterID != c.snapshot.ClusterID {
+		return nil, fmt.Errorf("the directory holds a backup of cluster %s, and this is cluster %s; use another directory", previous.ClusterID, c.snapshot.ClusterID)
+	}
+	if err := c.directory.MakeDirectory(partDirectory); err != nil {
+		return nil, err
+	}
+	manifest, err := c.copySnapshot(ctx, allowGaps)
+	if err == nil {
+		err = c.checkSummaries(manifest)
+	}
+	if err == nil {
+		err = writeManifest(c.directory, manifest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Result{manifest, c.writtenSize.Load()}, removeUnusedParts(c.directory, manifest)
+}
+
+// copySnapshot copies the sources of the latest generation. If one fails, as it does after its reclaim, it starts
+// again with a newer generation and skips what it has. That ends, because a window is rewritten only a few times.
+func (c *creation) copySnapshot(ctx context.Context, allowGaps bool) (*Manifest, error) {
+	for {
+		manifest, sources, err := c.listSources(ctx, allowGaps)
+		if err != nil {
+			return nil, err
+		}
+		err = runConcurrently(c.StreamCount, sources, func(source *source) error { return source.copyOnce(ctx) })
+		if errors.Is(err, errFirstFailure) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, source := range sources {
+			group := &manifest.Groups[source.group]
+			group.Parts = append(group.Parts, source.parts...)
+		}
+		return manifest, nil
+	}
+}
+
+// listSources returns a manifest without parts, and the sources in the order in which they are likely to disappear:
+// journals, then the parts that expire first.
+func (c *creation) listSources(ctx context.Context, allowGaps bool) (manifest *Manifest, sources []*source, err error) {
+	manifest = &Manifest{
+		ClusterID: c.snapshot.ClusterID, Generation: c.snapshot.Generation, Time: time.Unix(0, c.snapshot.Time).UTC(),
+		Floor: math.MinInt64, LastShard: c.snapshot.LastShard,
+	}
+	for index := range c.snapshot.Groups {
+		group, snapshot := row.GroupID(index), &c.snapshot.Groups[index].Snapshot
+		list, err := sourcesRoute.call(ctx, c.Cluster, sourcesRequest{group, *snapshot})
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(list.Gaps) > 0 && !allowGaps {
+			return nil, nil, fmt.Errorf("rows of group %d may be missing from %s: %s; pass --allow-gaps to back up the rest", group, list.Gaps[0].Source, list.Gaps[0].Cause)
+		}
+		manifest.Floor, manifest.MaxIncarnation = max(manifest.Floor, list.Floor), max(manifest.MaxIncarnation, list.MaxIncarnation)
+		manifest.Groups = append(manifest.Groups, Group{Gaps: list.Gaps})
+		for _, journal := range list.Journals {
+			sources = append(sources, c.updateSource(fmt.Sprintf("journal %d of group %d", journal.Window, group), group, math.MinInt64,
+				func(ctx context.Context) ([]catalog.PartInfo, error) {
+					return c.copyJournal(ctx, list.Generation, journal, snapshot)
+				}))
+		}
+		for _, part := range list.Parts {
+			sources = append(sources, c.updateSource(catalog.FormatPart(part.ID), group, part.Info.Summary.MaxTime,
+				func(ctx context.Context) ([]catalog.PartInfo, error) {
+					return c.copyPart(ctx, list.Generation, part, snapshot)
+				}))
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.maxTime, b.maxTime) })
+	return manifest, sources, nil
+}
+
+// updateSource returns the source with that name, which keeps its outcome from earlier generations.
+func (c *creation) updateSource(name string, group row.GroupID, maxTime int64, copyRows copyFunc) *source {
+	if c.sources[name] == nil {
+		c.sources[name] = &source{name: name, group: group, maxTime: maxTime}
+	}
+	c.sources[name].copyRows = copyRows
+	return c.sources[name]
+}
+
+func (c *creation) copyPart(ctx context.Context, generation uint64, part *catalog.Part, snapshot *catalog.Snapshot) ([]catalog.PartInfo, error) {
+	isWhole := snapshot.ContainsShards(part.Info.MinShard, part.Info.MaxShard)
+	if isWhole {
+		if _, err := readPartFile(c.directory, part.Info); err == nil {
+			return []catalog.PartInfo{part.Info}, nil
+		}
+	}
+	content, err := partRoute.call(ctx, c.Cluster, partRequest{generation, *part})
+	if err == nil {
+		err = segment.CheckHashes(bytes.NewReader(content), part.Info)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isWhole {
+		return []catalog.PartInfo{part.Info}, c.writePart(content, part.Info)
+	}
+	opened, err := segment.OpenPart(bytes.NewReader(content), part.Info, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildParts(segment.BuilderOptions{Snapshot: snapshot}, func(builder *segment.Builder) error { return builder.AddPart(opened) })
+}
+
+func (c *creation) copyJournal(ctx context.Context, generation uint64, journal *catalog.Journal, snapshot *catalog.Snapshot) ([]catalog.PartInfo, error) {
+	boundaries := []int64{journal.OpenTime - maxLateness, cmp.Or(journal.CloseTime, c.snapshot.Time) + maxLateness}
+	return c.buildParts(segment.BuilderOptions{Boundaries: boundaries}, func(builder *segment.Builder) error {
+		for _, shard := range journal.Shards {
+			// A shard without a frontier was sealed before the snapshot. Only a loss makes a seal shorter than a frontier.
+			length, hasFrontier := snapshot.GetFrontier(shard.ID)
+			if shard.Seal != nil && (!hasFrontier || shard.Seal.Length < length) {
+				length = shard.Seal.Length
+			}
+			for offset := uint32(0); offset < length; {
+				batches, err := batchesRoute.call(ctx, c.Cluster, batchesRequest{generation, *shard, offset, length})
+				if err != nil {
+					return err
+				}
+				for _, batch := range batches {
+					if err := builder.AddBatch(row.Position{Shard: shard.ID, Offset: offset}, batch); err != nil {
+						return err
+					}
+					offset++
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// buildParts stores the rows that addRows adds as new parts. No node has verified those, so it does.
+func (c *creation) buildParts(options segment.BuilderOptions, addRows func(*segment.Builder) error) (parts []catalog.PartInfo, err error) {
+	options.Emit = func(content []byte, info catalog.PartInfo) error {
+		if err := segment.Verify(content, info, nil); err != nil {
+			return err
+		}
+		parts = append(parts, info)
+		return c.writePart(content, info)
+	}
+	builder := segment.NewBuilder(options)
+	if err = addRows(builder); err == nil {
+		err = builder.Finish()
+	}
+	return parts, err
+}
+
+func (c *creation) writePart(content []byte, info catalog.PartInfo) error {
+	c.writtenSize.Add(info.FileSize)
+	return vfs.WriteFileAtomically(c.directory, getPartPath(info), content)
+}
+
+// checkSummaries compares the row count and digest of each group with the snapshot's, unless rows can have expired
+// or been lost since.
+func (c *creation) checkSummaries(manifest *Manifest) error {
+	for id, group := range manifest.Groups {
+		var actual row.Summary
+		for _, info := range group.Parts {
+			actual.Add(info.Summary)
+		}
+		if expected := c.snapshot.Groups[id].Summary; actual != expected && expected.MinTime >= manifest.Floor && len(group.Gaps) == 0 {
+			return fmt.Errorf("the copied rows of group %d have the summary %+v, expected %+v", id, actual, expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// A step takes no further part once it has reached one of these. They are part of the format: a cluster remembers
+// finished steps by their index.
+const (
+	stepSize      = 8 << 20
+	stepPartCount = 64
+)
+
+// step is the unit of a restore: adjacent parts of one group, which become one Segment.
+type step struct {
+	index int
+	group row.GroupID
+	parts []catalog.PartInfo
+	size  int64
+}
+
+func planSteps(manifest *Manifest) (steps []*step) {
+	for id, group := range manifest.Groups {
+		var current *step
+		for _, info := range group.Parts {
+			if current == nil || current.size >= stepSize || len(current.parts) == stepPartCount {
+				current = &step{index: len(steps), group: row.GroupID(id)}
+				steps = append(steps, current)
+			}
+			current.parts, current.size = append(current.parts, info), current.size+info.FileSize
+		}
+	}
+	return steps
+}
+
+func (s *step) readParts(directory fileReader) (parts []partFile, err error) {
+	for _, info := range s.parts {
+		content, err := readPartFile(directory, info)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, partFile{info, content})
+	}
+	return parts, nil
+}
+
+// Check returns the directory's manifest after checking every byte of its backup.
+func Check(directory fileReader, streamCount int) (*Manifest, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, runConcurrently(streamCount, planSteps(manifest), func(step *step) error {
+		_, err := step.readParts(directory)
+		return err
+	})
+}
+
+// Restore loads the directory's backup into an empty cluster, or continues an interrupted restore of the same backup.
+// A damaged backup changes nothing. Without skipExpired, a row that the cluster would not retain is an error.
+func Restore(ctx context.Context, options Options, directory fileReader, skipExpired bool) (*Result, error) {
+	manifest, err := Check(directory, options.StreamCount)
+	if err != nil {
+		return nil, err
+	}
+	steps := planSteps(manifest)
+	begin := beginRequest{OldestTime: math.MaxInt64, SkipExpired: skipExpired, Edit: catalog.BeginRestore{
+		BackupID: manifest.ID, StepCount: len(steps), LastShard: manifest.LastShard, MaxIncarnation: manifest.MaxIncarnation, Floor: manifest.Floor,
+	}}
+	if rows := manifest.GetTotals().Rows; rows.RowCount > 0 {
+		begin.OldestTime = max(rows.MinTime, manifest.Floor)
+	}
+	for _, group := range manifest.Groups {
+		begin.Edit.Gaps = append(begin.Edit.Gaps, group.Gaps)
+	}
+	isStepDone, err := beginRoute.call(ctx, options.Cluster, begin)
+	if err != nil {
+		return nil, err
+	}
+	var sentSize atomic.Int64
+	err = runConcurrently(options.StreamCount, slices.DeleteFunc(steps, func(step *step) bool { return isStepDone[step.index] }), func(step *step) error {
+		parts, err := step.readParts(directory)
+		if err == nil {
+			_, err = stepRoute.call(ctx, options.Cluster, stepRequest{catalog.RestoreStep{BackupID: manifest.ID, Index: step.index}, step.group, parts})
+			sentSize.Add(step.size)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the restore is unfinished, and the same command continues it: %w", err)
+	}
+	return &Result{manifest, sentSize.Load()}, nil
+}
