@@ -18,8 +18,9 @@ const (
 	// DefaultTailWait and MaxTailWait bound how long a poll waits for rows.
 	DefaultTailWait = 10 * time.Second
 	MaxTailWait     = 20 * time.Second
-	// tailStepInterval is the pause after a step that found no row.
-	tailStepInterval = 50 * time.Millisecond
+	// A poll pauses before each step, which bounds the cost of a tail. The pause doubles while the steps find no row.
+	minStepPause = 25 * time.Millisecond
+	maxStepPause = 200 * time.Millisecond
 )
 
 // StartTail returns an empty page whose cursor follows the commits after query.Snapshot, or else after this call.
@@ -38,21 +39,20 @@ func (e *Engine) ContinueTail(ctx context.Context, encodedCursor string, limit i
 	deadline := time.Now().Add(wait)
 	// gaps holds those of this poll's earlier pages, which the client does not receive.
 	var gaps []Gap
-	for {
+	for pause := minStepPause; ; pause = min(2*pause, maxStepPause) {
 		previous, err := e.decodeToken(encodedCursor, tailCursor)
 		if err != nil {
 			return nil, err
 		}
-		previous.Gaps = gaps
+		if previous.Gaps = gaps; previous.Remaining.IsEmpty() && !schedule.Sleep(ctx, min(pause, time.Until(deadline))) {
+			return nil, ctx.Err()
+		}
 		page, err := e.advanceTail(ctx, previous, limit)
 		// A poll must not delay the shutdown of its node.
 		if err != nil || len(page.Rows) > 0 || !time.Now().Before(deadline) || e.Member.Current().GetNode(e.Self).State == catalog.NodeStopping {
 			return page, err
 		}
 		encodedCursor, gaps = page.NextCursor, page.Gaps
-		if previous.Remaining.IsEmpty() && !schedule.Sleep(ctx, min(tailStepInterval, time.Until(deadline))) {
-			return nil, ctx.Err()
-		}
 	}
 }
 

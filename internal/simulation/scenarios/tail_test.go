@@ -106,9 +106,47 @@ func TestTailAnswersWhenARowIsCommitted(t *testing.T) {
 		tail, startedAt := h.startTail(0, client.Query{}), time.Now()
 		time.AfterFunc(9*time.Second, func() { h.appendNumbers(1, 0, 1) })
 		page, err := tail.pollOnce(0, 20*time.Second)
-		if h.check(err); len(page.Lines) != 1 || time.Since(startedAt) > 9*time.Second+200*time.Millisecond {
+		if h.check(err); len(page.Lines) != 1 || time.Since(startedAt) > 9*time.Second+300*time.Millisecond {
 			h.Fatalf("poll returned %d rows after %s, expected 1 row just after 9s", len(page.Lines), time.Since(startedAt))
 		}
+	})
+}
+
+func TestPollEndsWhenItsNodeStops(t *testing.T) {
+	runScenario(t, newOptions(3), func(h *harness) {
+		tail, startedAt := h.startTail(0, client.Query{}), time.Now()
+		stopped := make(chan struct{})
+		time.AfterFunc(time.Second, func() { h.Nodes[0].Stop(); close(stopped) })
+		_, err := tail.pollOnce(0, 20*time.Second)
+		if <-stopped; err != nil || time.Since(startedAt) > 5*time.Second {
+			h.Fatalf("poll and shutdown took %s with the error %v, expected an empty page within 5s", time.Since(startedAt), err)
+		}
+	})
+}
+
+func TestTailDeliversAHedgedBatchOnce(t *testing.T) {
+	// The first copy is visible while its acknowledgement is delayed, and the writer hedges.
+	options, delayCount := newOptions(3), new(atomic.Int32)
+	options.BeforeStart = func(node *cluster.Node) {
+		node.Interceptor = func(stage rpc.Stage, method string) error {
+			if method == "journal.append" && stage == rpc.AfterHandle && delayCount.Add(-1) == 0 {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		}
+	}
+	runScenario(t, options, func(h *harness) {
+		tail := h.startTail(0, client.Query{})
+		delayCount.Store(1)
+		appended := make(chan struct{})
+		go func() { h.appendNumbers(0, 0, 5); close(appended) }()
+		time.Sleep(5 * time.Millisecond)
+		_, err := tail.pollOnce(1, 0)
+		h.check(err)
+		<-appended
+		tail.expectNumbers(getSequence(0, 5))
+		h.waitPublished(10)
+		tail.expectNumbers(nil)
 	})
 }
 
