@@ -155,7 +155,7 @@ func TestTailDeliversARetriedRequestOnce(t *testing.T) {
 		// The last row is rejected as too far in the future until an attempt that is a minute later.
 		key, now := formatKey(0), time.Now()
 		lines := []string{formatRow(0, 0, now.Add(-time.Hour), ""), formatRow(1, 0, now, ""), formatRow(2, 1, now, ""), formatRow(3, 0, now.Add(24*time.Hour+time.Minute), "")}
-		tail := h.startTail(0, client.Query{Limit: 2})
+		tail := h.startTail(0, client.Query{})
 		h.appendWithKey(0, key, lines...)
 		h.appendWithKey(1, key, lines...)
 		tail.expectNumbers(getSequence(0, 3))
