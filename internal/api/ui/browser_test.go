@@ -1,0 +1,167 @@
+//go:build external
+
+package ui_test
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/fleet"
+)
+
+const (
+	browserTimeout = 3 * time.Minute
+	waitTimeout    = time.Minute
+	pollInterval   = 20 * time.Millisecond
+)
+
+// executable is the binary that TestMain builds.
+var executable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "tollway-ui-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	executable = filepath.Join(directory, "tollway")
+	if output, err := exec.Command("go", "build", "-o", executable, "../../../cmd/tollway").CombinedOutput(); err != nil {
+		panic(fmt.Errorf("build: %w\n%s", err, output))
+	}
+	m.Run()
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startCluster starts a cluster of 2 groups. options needs neither an executable nor ports.
+func startCluster(t *testing.T, options fleet.Options) *fleet.Cluster {
+	t.Helper()
+	var err error
+	options.Executable, options.NodeCount = executable, max(1, options.NodeCount)
+	options.ServeArguments = append(options.ServeArguments, "--groups", "2")
+	if options.DataDirectory == "" {
+		options.DataDirectory = t.TempDir()
+	}
+	options.BasePort, err = fleet.FindFreeBasePort(options.NodeCount)
+	check(t, err)
+	cluster, err := fleet.Start(t.Context(), options)
+	check(t, err)
+	t.Cleanup(func() { check(t, cluster.Stop()) })
+	return cluster
+}
+
+func newClient(t *testing.T, cluster *fleet.Cluster) *client.Client {
+	t.Helper()
+	apiClient, err := client.New(cluster.HTTPAddresses())
+	check(t, err)
+	return apiClient
+}
+
+func appendLines(t *testing.T, cluster *fleet.Cluster, lines ...string) {
+	t.Helper()
+	result, err := newClient(t, cluster).AppendLines(t.Context(), []byte(strings.Join(lines, "\n")))
+	if check(t, err); result.Accepted != len(lines) {
+		t.Fatalf("append of %d rows returned %+v", len(lines), result)
+	}
+}
+
+// browser drives one Chromium tab. Its methods fail the test on an error.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// startBrowser starts Chromium. An uncaught exception or a violation of the Content-Security-Policy fails the test.
+func startBrowser(t *testing.T, options ...chromedp.ExecAllocatorOption) browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	check(t, err)
+	options = append(options, chromedp.ExecPath(path), chromedp.WindowSize(1440, 900), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	// Unlike t.Context, this context outlives the test, so that Chromium can exit by itself.
+	ctx, cancelTimeout := context.WithTimeout(context.WithoutCancel(t.Context()), browserTimeout)
+	ctx, cancelBrowser := chromedp.NewContext(ctx, chromedp.WithAllocatorOptions(options...))
+	messages, done := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(done)
+		for message, err := range messages {
+			if err == nil && (message.Type == chromedp.ConsoleException || strings.Contains(message.Text, "Content Security Policy")) {
+				t.Errorf("console: %v", message)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		cancelBrowser()
+		cancelTimeout()
+		<-done
+	})
+	return browser{t, ctx}
+}
+
+func (b browser) runSteps(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	check(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+// openPage loads the UI anew, with a state of alternating keys and values.
+func (b browser) openPage(address string, state ...string) {
+	b.t.Helper()
+	values := url.Values{}
+	for index := 0; index < len(state); index += 2 {
+		values.Set(state[index], state[index+1])
+	}
+	b.runSteps(chromedp.Navigate("about:blank"), chromedp.Navigate(address+"/#"+values.Encode()))
+}
+
+func (b browser) clickElement(selector string) {
+	b.t.Helper()
+	b.runSteps(chromedp.Click(chromedp.CSS(selector)))
+}
+
+func (b browser) pressKeys(keys string) {
+	b.t.Helper()
+	b.runSteps(chromedp.KeyEvent(keys))
+}
+
+func evaluate[T any](b browser, expression string) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	check(b.t, err)
+	return value
+}
+
+// waitForValue waits until a JavaScript expression has the expected value.
+func waitForValue[T any](b browser, expression string, expected T) {
+	b.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		difference := cmp.Diff(expected, evaluate[T](b, expression))
+		if difference == "" {
+			return
+		}
+		if time.Now().After(deadline) {
+			b.t.Fatalf("%s (-expected +actual):\n%s\nThe page shows:\n%.2000s", expression, difference, evaluate[string](b, "document.body.innerText"))
+		}
+	}
+}
+
+// waitForTexts waits until the elements that match selector have exactly the expected texts.
+func (b browser) waitForTexts(selector string, expected ...string) {
+	b.t.Helper()
+	waitForValue(b, fmt.Sprintf("[...document.querySelectorAll(%q)].map((element) => element.textContent)", selector), append([]string{}, expected...))
+}
