@@ -56,7 +56,7 @@ func TestQueryBoxSuggestsAndLocatesErrors(t *testing.T) {
 	_, b := openRows(t,
 		formatRow(0, `"body":"declined","resource":{"service.name":"card payments"}`),
 		formatRow(1, `"body":"shipped","resource":{"service.name":"shipping"}`))
-	b.pressKeys("/serv")
+	b.runSteps(chromedp.SendKeys(chromedp.CSS("#query"), "serv"))
 	b.waitForTexts("#suggestions li", "service.name=")
 	b.pressKeys(kb.Tab)
 	b.waitForTexts("#suggestions li", `"card payments" `, "shipping ")
@@ -161,7 +161,7 @@ func TestHistogramZooms(t *testing.T) {
 	b.runSteps(chromedp.Focus(chromedp.CSS("#histogram-plot")))
 	b.pressKeys(strings.Repeat(kb.ArrowLeft, 9) + kb.Enter)
 	waitForValue(b, rangeInputs, []string{formatOffset(50 * time.Second), formatOffset(50*time.Second) + ".1"})
-	b.waitForTexts("#progress", "No row matches.")
+	b.waitForTexts("#progress", "End of results: 0 rows.")
 	waitForValue(b, "document.activeElement.id", "histogram-plot")
 }
 

@@ -5,8 +5,6 @@ import { formatCompact, formatPercent } from "./format.js";
 import { DAY, MINUTE, SECOND, chooseStep, floorTime, formatFullTime, formatRange, formatTime, getFraction } from "./time.js";
 
 const MAX_TICK_COUNT = 8;
-// A label further right would be cut off.
-const MAX_TICK_POSITION = 0.95;
 
 /** Returns the CSS position of interval within range. */
 export function getSpanStyle(range, interval) {
@@ -21,8 +19,8 @@ function formatTick(time, step) {
 
 export function createTimeAxis(range, formatLabel = formatTick) {
   const step = chooseStep(range, MAX_TICK_COUNT), ticks = [];
-  for (let time = floorTime(range.start - 1n, step) + step; getFraction(range, time) < MAX_TICK_POSITION; time += step) {
-    ticks.push(createElement("span", { style: { left: formatPercent(getFraction(range, time)) } }, formatLabel(time, step)));
+  for (let time = floorTime(range.start - 1n, step) + step; time < range.end; time += step) {
+    ticks.push(createElement("div", { style: { left: formatPercent(getFraction(range, time)) } }, createElement("span", {}, formatLabel(time, step))));
   }
   return createElement("div.axis", { "aria-hidden": true }, ticks);
 }

@@ -7,7 +7,7 @@ import { formatRange, intersectRanges, joinRanges, parseRange } from "./time.js"
 
 const KIND_LABELS = { segment: "Segment", sealed: "sealed journal", active: "active journal" };
 const PAGE_LIMIT = 10_000;
-const MAX_SOURCES_PER_GROUP = 300;
+const MAX_SOURCE_COUNT = 5000;
 
 /** Lists gaps, each cut to range if there is one. */
 export function createGapTable(gaps, range) {
@@ -17,7 +17,7 @@ export function createGapTable(gaps, range) {
 
 function createLane(group, sources, gaps, range, coveredRange) {
   // Longer sources are drawn first, so that they hide no shorter one.
-  const drawn = sources.slice(-MAX_SOURCES_PER_GROUP).sort((a, b) => Number(b.end - b.start - (a.end - a.start)));
+  const drawn = sources.toSorted((a, b) => Number(b.end - b.start - (a.end - a.start)));
   const counts = Object.keys(KIND_LABELS).map((kind) => [sources.filter((source) => source.kind === kind).length, kind === "segment" ? "part" : `${kind} shard`]);
   const summary = [...counts, [gaps.length, "gap"]].filter(([count]) => count > 0).map(([count, noun]) => formatCount(count, noun)).join(", ");
   return createElement("div.lane", {},
@@ -34,17 +34,18 @@ export function showCoverageView(container, search, _, signal) {
   const summary = createElement("div.status"), content = createElement("div.scrolling");
   const readButton = createElement("button", { onclick: () => pager.loadPage(PAGE_LIMIT) }, "Read further");
   function render() {
-    const { gaps } = search, { coveredRange } = pager, sources = [...pager.sources.values()];
+    const { gaps } = search, { coveredRange } = pager, sources = [...pager.sources.values()].slice(0, MAX_SOURCE_COUNT);
     const range = intersectRanges(request, gaps.map(parseRange).reduce(joinRanges, coveredRange));
-    const isTruncated = pager.isSourceListTruncated || pager.groups.some((group) => sources.filter((source) => source.group === group).length > MAX_SOURCES_PER_GROUP);
+    const isTruncated = pager.isSourceListTruncated || pager.sources.size > sources.length;
     readButton.hidden = pager.hasEnded;
     setChildren(summary,
-      createElement("span", {}, `${formatCount(sources.length, "source")} served ${pager.hasEnded ? "the whole range" : `the first ${formatCount(pager.rowCount, "row")}`}`),
+      createElement("span", {}, `${isTruncated ? "Over " : ""}${formatCount(sources.length, "source")} served ${pager.hasEnded ? "the whole range" : `the first ${formatCount(pager.rowCount, "row")}`}`),
       createElement("span", {}, formatRange(coveredRange)),
-      isTruncated && createElement("span.warning-text", {}, "more sources were read than are drawn; zoom in to see all"));
+      isTruncated && createElement("span.warning-text", {}, "not all are drawn; zoom in to see the others"));
     setChildren(content,
       gaps.length > 0 && createGapTable(gaps, request),
-      createElement("div.legend", {}, Object.entries(KIND_LABELS).map(([kind, label]) => createLegendItem(`kind-${kind}`, label)), createLegendItem("gap", "gap")),
+      createElement("div.legend", {}, Object.entries(KIND_LABELS).map(([kind, label]) => createLegendItem(`kind-${kind}`, label)), createLegendItem("gap", "gap"),
+        createElement("span.muted", {}, `An active journal can hold rows of any time.${isTruncated ? "" : " A blank interval has no source and is not a gap."}`)),
       createElement("div.lane.lane-axis", {}, createElement("span"), createTimeAxis(range)),
       pager.groups.map((group) => {
         const isInGroup = (item) => item.group === group;

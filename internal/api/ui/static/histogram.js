@@ -22,7 +22,7 @@ export function createHistogram(count, buckets) {
     counts[getLevel(bucket.value === "null" ? "" : decodeText(bucket.value))][buckets.getIndex(parseTime(bucket.start))] += bucket.count;
   }
   const totals = counts.other.map((_, index) => sumValues(LEVELS.map((level) => counts[level][index])));
-  const scale = getScale(0, Math.max(...totals), { stepCount: 3, isInteger: true });
+  const scale = getScale(0, Math.max(...totals), { stepCount: 4, isInteger: true });
   const bases = totals.map(() => 0);
   const series = LEVELS.map((level) => createElement(`path.bars.level-${level}`, {
     d: counts[level].map((value, index) => {

@@ -10,7 +10,7 @@ export const PAGE_LIMIT = 200;
 
 function describeProgress({ request, rowCount, coveredRange, hasEnded, error }) {
   if (!coveredRange) return error ? "" : "Loading…";
-  if (hasEnded) return rowCount === 0 ? "No row matches." : `End of results: ${formatCount(rowCount, "row")}.`;
+  if (hasEnded) return `End of results: ${formatCount(rowCount, "row")}.`;
   const share = getFraction(request, coveredRange.end) - getFraction(request, coveredRange.start);
   return `${formatCount(rowCount, "row")} loaded from ${formatRange(coveredRange)}, ${(100 * share).toFixed(1)}% of the range.${error ? " The next page failed." : ""}`;
 }
@@ -21,10 +21,13 @@ export function showRowsView(container, pager) {
   const progress = createElement("span", { id: "progress" });
   const isDescending = pager.request.order === "desc";
   bindPager(list, pager);
-  pager.addEventListener("change", () => setChildren(progress, describeProgress(pager), pager.droppedCount > 0 && [
-    ` The first ${formatInteger(pager.droppedCount)} are unloaded. `,
-    createElement("button.plain", { onclick: () => location.reload() }, "Back to the first row"),
-  ]));
+  pager.addEventListener("change", () => {
+    if (pager.hasEnded && pager.rowCount === 0) list.element.dataset.emptyText = "No row matches in this time range.";
+    setChildren(progress, describeProgress(pager), pager.droppedCount > 0 && [
+      ` The first ${formatInteger(pager.droppedCount)} are unloaded. `,
+      createElement("button.plain", { onclick: () => location.reload() }, "Back to the first row"),
+    ]);
+  });
   setChildren(container, list.element, createElement("footer", {}, progress,
     createElement("button.plain", { id: "order", onclick: () => changeSearch({ order: isDescending ? "asc" : undefined }) },
       isDescending ? "Newest first ↓" : "Oldest first ↑")));

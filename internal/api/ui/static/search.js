@@ -62,7 +62,7 @@ export class Search {
     const isInvalid = pager.error?.code === "invalid_request";
     if (isInvalid) showFormError(pager.error);
     const total = pager.hasEnded ? pager.rowCount : this.#count?.total;
-    const pendingLabel = total === undefined && (pager.coveredRange ? "No gap so far" : "Running");
+    const pendingLabel = total === undefined && (this.#count ? "Not fully read" : "Running");
     const error = isInvalid ? new Error("The request is invalid.") : pager.error;
     setChildren(getElement("status"), createStatus({ error, gaps: this.gaps, pendingLabel, onRetry: () => pager.loadPage(PAGE_LIMIT) },
       error?.code === "gone" && "Run takes a new snapshot of what is still retained.",

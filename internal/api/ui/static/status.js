@@ -3,7 +3,7 @@
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
-export const createBadge = (tone, label) => createElement(`span.badge.${tone}`, { role: "status" }, label);
+export const createBadge = (tone, label) => createElement(`span.badge.${tone}`, {}, label);
 
 /** Describes an answer. pendingLabel is set while part of the range is unread, so that a gap can still appear. */
 export function createStatus({ error, gaps = [], pendingLabel, onRetry }, ...details) {
@@ -16,5 +16,6 @@ export function createStatus({ error, gaps = [], pendingLabel, onRetry }, ...det
     error && createElement("span.error-text", {}, error.message),
     error?.isRetryable && onRetry && createElement("button", { onclick: onRetry }, "Retry"),
     gapText && createElement("span.warning-text", { title: gaps.map((gap) => `group ${gap.group}, ${gap.source}: ${gap.cause}`).join("\n") }, gapText),
+    gapText && pendingLabel && createElement("span", {}, pendingLabel),
     details.map((detail) => detail && createElement("span", {}, detail)));
 }
