@@ -82,25 +82,37 @@ func extractObject(entry *Entry, decoder *jx.Decoder, prefix string) error {
 
 // extractLogfmt skips malformed pairs, where go-logfmt would stop at the first.
 func extractLogfmt(entry *Entry) error {
-	isSpace := func(character rune) bool { return character <= ' ' }
-	for rest := entry.Line; rest != ""; rest = strings.TrimLeftFunc(rest, isSpace) {
-		pair := rest
-		if end := strings.IndexFunc(rest, isSpace); end >= 0 {
-			pair = rest[:end]
+	for rest := entry.Line; rest != ""; {
+		var key, value string
+		if key, rest = cutBefore(rest, '='); !strings.HasPrefix(rest, "=") {
+			rest = rest[min(1, len(rest)):]
+			continue
 		}
-		key, value, _ := strings.Cut(pair, "=")
-		isValid := !strings.ContainsAny(value, `="`)
-		if strings.HasPrefix(value, `"`) {
-			quoted := cutQuoted(rest[len(key)+1:])
-			pair, isValid = rest[:len(key)+1+len(quoted)], json.Unmarshal([]byte(quoted), &value) == nil
+		isValid := !strings.Contains(key, `"`)
+		if rest = rest[1:]; strings.HasPrefix(rest, `"`) {
+			quoted := cutQuoted(rest)
+			rest, isValid = rest[len(quoted):], isValid && json.Unmarshal([]byte(quoted), &value) == nil
+		} else {
+			value, rest = cutBefore(rest, ' ')
+			isValid = isValid && !strings.ContainsAny(value, `="`)
 		}
-		if rest = rest[len(pair):]; isValid && !strings.Contains(key, `"`) {
+		if isValid {
 			if err := addParsedLabel(entry, key, value); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// cutBefore splits text before its first delimiter, space or control character.
+func cutBefore(text string, delimiter byte) (before, rest string) {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] == delimiter {
+			return text[:index], text[index:]
+		}
+	}
+	return text, ""
 }
 
 // cutQuoted returns the double-quoted string that starts text, or all of text if the string is not closed.

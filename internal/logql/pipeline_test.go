@@ -51,6 +51,7 @@ func TestLabelsOfEntries(t *testing.T) {
 		{"| json", withBody(strings.Repeat(`{"b":`, 5000)), "p:__error__=JSONParserErr s:a=r"},
 		{"| json | drop __error__", withBody(`plain`), "s:a=r"},
 		{"| logfmt", withBody(` b=1 =x c=d=e f"g=h flag empty= i="j \"k\"" l.m=n a=o p="open`), `s:a=r p:a_extracted=o p:b=1 p:i=j "k" p:l_m=n`},
+		{"| logfmt", withBody(strings.Repeat(`b="1"`, 200_000)), "s:a=r p:b=1"},
 		{"| logfmt | b > 1s", withBody(`b=1500ms`), "s:a=r p:b=1500ms"},
 		{"| logfmt | b > 1s", withBody(`b=900ms`), "discarded"},
 		{"| logfmt | b >= -1.5, b != 2", withBody(`b=1e1`), "s:a=r p:b=1e1"},

@@ -1,6 +1,7 @@
 package loki
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/go-faster/jx"
@@ -47,7 +48,7 @@ func (s *server) scanEntries(ctx context.Context, selected *query.Query, pageSiz
 	page, err := s.engine.Start(ctx, *selected, min(pageSize, query.MaxLimit))
 	for ; err == nil; page, err = s.engine.Continue(ctx, page.NextCursor, pageSize) {
 		selected.Snapshot = page.Snapshot
-		if err := visitPage(page, reader, isNeeded, visit); err != nil || page.NextCursor == "" || !isNeeded(page.Coverage.ScannedTo) {
+		if err := visitPage(ctx, page, reader, isNeeded, visit); err != nil || page.NextCursor == "" || !isNeeded(page.Coverage.ScannedTo) {
 			return err
 		}
 		pageSize = min(4*pageSize, query.MaxLimit)
@@ -58,14 +59,14 @@ func (s *server) scanEntries(ctx context.Context, selected *query.Query, pageSiz
 func isAnyTime(int64) bool { return true }
 
 // visitPage releases the page's rows.
-func visitPage(page *query.Page, reader *logql.RowReader, isNeeded func(time int64) bool, visit func(*logql.Entry) error) error {
+func visitPage(ctx context.Context, page *query.Page, reader *logql.RowReader, isNeeded func(time int64) bool, visit func(*logql.Entry) error) error {
 	defer page.Release()
 	for _, encoded := range page.Rows {
 		entry, err := reader.ReadEntry(encoded)
 		if err != nil || !isNeeded(entry.Time) {
 			return err
 		}
-		if err := visit(entry); err != nil {
+		if err := cmp.Or(visit(entry), ctx.Err()); err != nil {
 			return err
 		}
 	}

@@ -99,7 +99,7 @@ func (t *tail) sendEntries(ctx context.Context, selected query.Query, historySta
 	}
 	page, err := t.engine.StartTail(ctx, selected)
 	for reader := logql.NewRowReader(); err == nil; page, err = t.pollTail(ctx, page.NextCursor) {
-		if err := visitPage(page, reader, isAnyTime, addEntry); err != nil {
+		if err := visitPage(ctx, page, reader, isAnyTime, addEntry); err != nil {
 			return err
 		}
 		if err := t.flushEntries(ctx); err != nil {

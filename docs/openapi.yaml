@@ -1,0 +1,610 @@
+openapi: 3.0.3
+info:
+  title: Tollway
+  version: "1"
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+  description: |
+    Every node serves every request. A request body can be compressed with gzip or zstd. A node without secrets speaks
+    plain HTTP and needs no token. Responses can gain fields. The Loki routes are described in loki.md.
+servers:
+  - url: "{scheme}://{address}"
+    variables:
+      scheme: {default: http, enum: [http, https]}
+      address: {default: "127.0.0.1:7400"}
+tags:
+  - {name: write, description: Append rows.}
+  - {name: read, description: Read rows and the state of the cluster.}
+  - {name: admin, description: Operator commands. operations.md lists their risks.}
+  - {name: health, description: Probes.}
+security: [{adminToken: []}]
+
+paths:
+  /api/v1/append:
+    post:
+      operationId: appendRows
+      tags: [write]
+      summary: Append rows as JSON Lines
+      security: [{writeToken: []}, {adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        description: One row per line, at most 64 MiB after decompression. rows.md lists the keys. A malformed line stores nothing.
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            example: |
+              {"severity": "ERROR", "body": "upstream timed out", "resource": {"service.name": "checkout"}}
+              {"signal": "metric", "name": "queue.length", "value": 3, "attributes": {"queue": "orders"}}
+      responses:
+        "200":
+          description: Every accepted row is committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AppendResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logs:
+    post:
+      operationId: exportLogs
+      tags: [write]
+      summary: Append OTLP logs
+      security: [{writeToken: []}, {adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        description: An ExportLogsServiceRequest.
+        content:
+          application/x-protobuf: {schema: {$ref: "#/components/schemas/Binary"}}
+          application/json:
+            schema: {$ref: "#/components/schemas/OTLPRequest"}
+            example: {resourceLogs: [{scopeLogs: [{logRecords: [{severityNumber: 17, body: {stringValue: card declined}}]}]}]}
+      responses:
+        "200": {$ref: "#/components/responses/OTLPResult"}
+        default: {$ref: "#/components/responses/OTLPError"}
+  /v1/metrics:
+    post:
+      operationId: exportMetrics
+      tags: [write]
+      summary: Append OTLP metrics
+      security: [{writeToken: []}, {adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        description: An ExportMetricsServiceRequest.
+        content:
+          application/x-protobuf: {schema: {$ref: "#/components/schemas/Binary"}}
+          application/json:
+            schema: {$ref: "#/components/schemas/OTLPRequest"}
+            example: {resourceMetrics: [{scopeMetrics: [{metrics: [{name: queue.length, gauge: {dataPoints: [{timeUnixNano: "1700000000000000000", asInt: "3"}]}}]}]}]}
+      responses:
+        "200": {$ref: "#/components/responses/OTLPResult"}
+        default: {$ref: "#/components/responses/OTLPError"}
+  /v1/traces:
+    post:
+      operationId: exportTraces
+      tags: [write]
+      summary: Append OTLP spans
+      security: [{writeToken: []}, {adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        description: An ExportTraceServiceRequest.
+        content:
+          application/x-protobuf: {schema: {$ref: "#/components/schemas/Binary"}}
+          application/json:
+            schema: {$ref: "#/components/schemas/OTLPRequest"}
+            example: {resourceSpans: [{scopeSpans: [{spans: [{name: GET /cart, startTimeUnixNano: "1700000000000000000"}]}]}]}
+      responses:
+        "200": {$ref: "#/components/responses/OTLPResult"}
+        default: {$ref: "#/components/responses/OTLPError"}
+
+  /api/v1/query:
+    post:
+      operationId: queryRows
+      tags: [read]
+      summary: Read one page of a snapshot
+      description: Only a null next_cursor ends a query. A cursor can be sent again, to any node.
+      security: [{readToken: []}, {adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                query: {$ref: "#/components/schemas/Filter"}
+                groups: {$ref: "#/components/schemas/Groups"}
+                start: {$ref: "#/components/schemas/Bound"}
+                end: {$ref: "#/components/schemas/Bound"}
+                order: {$ref: "#/components/schemas/Order"}
+                limit: {$ref: "#/components/schemas/Limit"}
+                allow_incomplete: {$ref: "#/components/schemas/AllowIncomplete"}
+                snapshot: {$ref: "#/components/schemas/Snapshot"}
+                cursor: {$ref: "#/components/schemas/Cursor"}
+            example: {query: 'service.name=checkout AND "timed out"', order: desc, limit: 100}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/count:
+    post:
+      operationId: countRows
+      tags: [read]
+      summary: Count the rows that paging returns
+      description: With a cursor, it counts all rows of that cursor's query, earlier pages included. It ignores order and limit.
+      security: [{readToken: []}, {adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                query: {$ref: "#/components/schemas/Filter"}
+                groups: {$ref: "#/components/schemas/Groups"}
+                start: {$ref: "#/components/schemas/Bound"}
+                end: {$ref: "#/components/schemas/Bound"}
+                order: {$ref: "#/components/schemas/Order"}
+                limit: {$ref: "#/components/schemas/Limit"}
+                allow_incomplete: {$ref: "#/components/schemas/AllowIncomplete"}
+                snapshot: {$ref: "#/components/schemas/Snapshot"}
+                cursor: {$ref: "#/components/schemas/Cursor"}
+                bucket: {$ref: "#/components/schemas/Duration"}
+                by: {type: string, description: A field name of the query language.}
+            example: {bucket: 1m, by: service.name}
+      responses:
+        "200":
+          description: The exact count.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Count"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tail:
+    post:
+      operationId: tailRows
+      tags: [read]
+      summary: Follow commits
+      description: |
+        Without a cursor it answers at once, with no rows. The tail then has the rows that are committed later, or that
+        are not in snapshot. With a cursor it answers as soon as there are rows, or empty after wait (default 10s, at
+        most 20s). next_cursor is never null.
+      security: [{readToken: []}, {adminToken: []}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                query: {$ref: "#/components/schemas/Filter"}
+                groups: {$ref: "#/components/schemas/Groups"}
+                start: {$ref: "#/components/schemas/Bound"}
+                end: {$ref: "#/components/schemas/Bound"}
+                order: {type: string, enum: [asc]}
+                limit: {$ref: "#/components/schemas/Limit"}
+                allow_incomplete: {$ref: "#/components/schemas/AllowIncomplete"}
+                snapshot: {$ref: "#/components/schemas/Snapshot"}
+                cursor: {$ref: "#/components/schemas/Cursor"}
+                wait: {$ref: "#/components/schemas/Duration"}
+            example: {query: severity=ERROR}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/catalog:
+    get:
+      operationId: getCatalog
+      tags: [read]
+      summary: List sources, nodes, pins and gaps
+      security: [{readToken: []}, {adminToken: []}]
+      parameters:
+        - {name: limit, in: query, description: Sources in this page., schema: {type: integer, minimum: 1, default: 2000}}
+        - {name: cursor, in: query, description: A next_cursor., schema: {type: string}}
+      responses:
+        "200":
+          description: One page of sources, newest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [read]
+      summary: Read this node's Prometheus metrics
+      security: [{readToken: []}, {adminToken: []}]
+      responses:
+        "200":
+          description: The Prometheus exposition format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/admin/drain:
+    post:
+      operationId: drainNode
+      tags: [admin]
+      summary: Move all data off a node
+      description: Repeat the request until remaining_sources is 0.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node]
+              properties:
+                node: {$ref: "#/components/schemas/NodeID"}
+                cancel: {type: boolean, description: End the drain instead.}
+            example: {node: 1, cancel: true}
+      responses:
+        "200": {$ref: "#/components/responses/AdminResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/remove:
+    post:
+      operationId: removeNode
+      tags: [admin]
+      summary: Declare a drained or dead node gone
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node], properties: {node: {$ref: "#/components/schemas/NodeID"}}}
+            example: {node: 4}
+      responses:
+        "200": {$ref: "#/components/responses/AdminResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/replace-voter:
+    post:
+      operationId: replaceVoter
+      tags: [admin]
+      summary: Move the vote of node to new_node, or without node add a voter
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [new_node]
+              properties:
+                node: {$ref: "#/components/schemas/NodeID"}
+                new_node: {$ref: "#/components/schemas/NodeID"}
+            example: {node: 3, new_node: 6}
+      responses:
+        "200": {$ref: "#/components/responses/AdminResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/recover-quorum:
+    post:
+      operationId: recoverQuorum
+      tags: [admin]
+      summary: Make the surviving voters the only ones
+      description: Edits that only the lost voters knew are discarded, so every group gets a gap.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [survivors]
+              properties:
+                survivors: {type: array, items: {type: string}, description: Peer addresses.}
+      responses:
+        "200": {$ref: "#/components/responses/AdminResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/accept-gap:
+    post:
+      operationId: acceptGap
+      tags: [admin]
+      summary: Remove a recorded gap
+      description: Answers then omit its rows without a flag.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [source], properties: {source: {type: string, description: The gap's source.}}}
+            example: {source: shard 812}
+      responses:
+        "200": {$ref: "#/components/responses/AdminResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/verify:
+    post:
+      operationId: verifyCopies
+      tags: [admin]
+      summary: Check every byte of every copy
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                declare_lost: {type: boolean, description: Turn each source that has no good copy into a recorded gap.}
+            example: {}
+      responses:
+        "200":
+          description: The result, once every node has read its copies.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verification"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /healthz:
+    get:
+      operationId: checkLiveness
+      tags: [health]
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200": {description: The process runs.}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [health]
+      summary: Check that the node has joined and restored its copies
+      security: []
+      responses:
+        "200":
+          description: The node is ready.
+          content: {application/json: {schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    writeToken: {type: http, scheme: bearer, description: A line of write.token.}
+    readToken: {type: http, scheme: bearer, description: A line of read.token.}
+    adminToken: {type: http, scheme: bearer, description: A line of admin.token.}
+
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A UUIDv7. The same key and body can be sent again, to any node, and each row is returned once.
+      schema: {type: string, format: uuid}
+
+  headers:
+    RetryAfter: {description: "Seconds to wait, with 429 and 503.", schema: {type: integer}}
+
+  responses:
+    Page:
+      description: One page.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+    AdminResult:
+      description: The command is committed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [generation, remaining_sources]
+            properties:
+              generation: {type: integer, format: int64}
+              remaining_sources: {type: integer, description: The shards and copysets that still name the request's node.}
+    Error:
+      description: |
+        400 invalid_request, 401 unauthenticated, 403 forbidden, 404 not_found, 405 method_not_allowed, 410 gone (past
+        retention), 413 too_large, 429 overloaded (new queries only) or 503 unavailable. Retry only the last two.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    OTLPResult:
+      description: Every row that partialSuccess does not count is committed. The encoding is the request's.
+      content:
+        application/x-protobuf: {schema: {$ref: "#/components/schemas/Binary"}}
+        application/json:
+          schema:
+            type: object
+            properties:
+              partialSuccess:
+                type: object
+                required: [errorMessage]
+                properties:
+                  rejectedLogRecords: {$ref: "#/components/schemas/Decimal"}
+                  rejectedDataPoints: {$ref: "#/components/schemas/Decimal"}
+                  rejectedSpans: {$ref: "#/components/schemas/Decimal"}
+                  errorMessage: {type: string}
+    OTLPError:
+      description: A google.rpc.Status, with 400, 401, 403, 413, 415 or 503. Retry only 503.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content:
+        application/x-protobuf: {schema: {$ref: "#/components/schemas/Binary"}}
+        application/json:
+          schema: {type: object, required: [code, message], properties: {code: {type: integer}, message: {type: string}}}
+
+  schemas:
+    Binary: {type: string, format: binary}
+    Decimal: {type: string, pattern: "^[0-9]+$"}
+    ID: {type: string, pattern: "^([0-9a-f]{2})+$"}
+    Time: {type: string, format: date-time, description: UTC with nine fractional digits.}
+    NodeID: {type: integer, format: int64, minimum: 0}
+    GroupID: {type: integer, minimum: 0, maximum: 65534}
+    Attributes: {type: object, additionalProperties: true}
+    OTLPRequest: {type: object, additionalProperties: true, description: "OTLP/JSON, as opentelemetry-proto defines it."}
+    Filter: {type: string, maxLength: 65536, description: A filter in the language of query-language.md. The default matches every row.}
+    Groups: {type: array, items: {$ref: "#/components/schemas/GroupID"}, description: The default is all groups.}
+    Bound:
+      description: A bound of the range [start, end), as RFC 3339 or Unix nanoseconds. The default is all that is retained.
+      oneOf: [{type: string}, {type: integer, format: int64}]
+    Duration:
+      description: A duration such as "1m30s", or nanoseconds.
+      oneOf: [{type: string}, {type: integer, format: int64}]
+    Order: {type: string, enum: [asc, desc], default: asc, description: "By (time, node, sequence, index)."}
+    Limit: {type: integer, minimum: 1, maximum: 10000, default: 1000, description: Rows in this page.}
+    AllowIncomplete: {type: boolean, default: false, description: Report an unreadable source as a gap instead of failing.}
+    Snapshot: {type: string, description: "A token for one set of rows, which other filters, ranges and orders can read."}
+    Cursor: {type: string, description: A next_cursor. It replaces every field that selects rows.}
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, gone, too_large, overloaded, unavailable]
+            message: {type: string}
+            line: {type: integer, minimum: 1, description: Only for an error in the query field.}
+            column: {type: integer, minimum: 1, description: In Unicode code points within line.}
+    AppendResult:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: integer}
+        rejected: {type: integer, description: "Well-formed rows that cannot be kept, such as those older than retention."}
+        errors:
+          type: array
+          maxItems: 100
+          items: {type: object, required: [index, message], properties: {index: {type: integer}, message: {type: string}}}
+    Row:
+      type: object
+      description: A log record, data point or span. rows.md and otlp.md list the further keys.
+      additionalProperties: true
+      required: [time, node, sequence, index, group, signal, resource, attributes]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        node: {$ref: "#/components/schemas/NodeID"}
+        sequence: {$ref: "#/components/schemas/Decimal"}
+        index: {type: integer}
+        group: {$ref: "#/components/schemas/GroupID"}
+        signal: {type: string, enum: [log, metric, span]}
+        resource: {$ref: "#/components/schemas/Attributes"}
+        attributes: {$ref: "#/components/schemas/Attributes"}
+        severity: {type: string}
+        body: {nullable: true, description: Any value.}
+        name: {type: string}
+        value:
+          oneOf:
+            - {type: number}
+            - {type: object, required: [$float], properties: {$float: {type: string, enum: [NaN, Infinity, -Infinity]}}}
+        duration_ns: {type: integer, format: int64}
+        trace_id: {$ref: "#/components/schemas/ID"}
+        span_id: {$ref: "#/components/schemas/ID"}
+        parent_span_id: {$ref: "#/components/schemas/ID"}
+    Gaps:
+      type: array
+      description: The sources whose rows in [start, end) can be missing.
+      items:
+        type: object
+        required: [group, start, end, source, cause]
+        properties:
+          group: {$ref: "#/components/schemas/GroupID"}
+          start: {$ref: "#/components/schemas/Time"}
+          end: {$ref: "#/components/schemas/Time"}
+          source: {type: string}
+          cause: {type: string}
+    SourceKind: {type: string, enum: [active, sealed, segment]}
+    Page:
+      type: object
+      required: [rows, next_cursor, generation, incomplete, gaps, coverage, stats]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        next_cursor: {type: string, nullable: true}
+        generation: {type: integer, format: int64, description: The generation pinned by the first page.}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        incomplete: {type: boolean}
+        gaps: {$ref: "#/components/schemas/Gaps"}
+        coverage:
+          type: object
+          required: [start, end, retention_floor, groups, sources]
+          properties:
+            start: {$ref: "#/components/schemas/Time"}
+            end: {$ref: "#/components/schemas/Time"}
+            retention_floor: {$ref: "#/components/schemas/Time"}
+            groups: {type: array, items: {$ref: "#/components/schemas/GroupID"}}
+            sources_truncated: {type: boolean}
+            sources:
+              type: array
+              maxItems: 100
+              items:
+                type: object
+                required: [group, kind, id, start, end]
+                properties:
+                  group: {$ref: "#/components/schemas/GroupID"}
+                  kind: {$ref: "#/components/schemas/SourceKind"}
+                  id: {type: string}
+                  start: {$ref: "#/components/schemas/Time"}
+                  end: {$ref: "#/components/schemas/Time"}
+        stats:
+          type: object
+          required: [rows_scanned, blocks_scanned, blocks_skipped, bytes_read, scanned_to, duration_ns]
+          properties:
+            rows_scanned: {type: integer, format: int64}
+            blocks_scanned: {type: integer, format: int64}
+            blocks_skipped: {type: integer, format: int64}
+            bytes_read: {type: integer, format: int64}
+            scanned_to: {$ref: "#/components/schemas/Time"}
+            duration_ns: {type: integer, format: int64}
+    Count:
+      type: object
+      required: [total, buckets, generation, snapshot, incomplete, gaps]
+      properties:
+        total: {type: integer, format: int64}
+        buckets:
+          type: array
+          description: The non-empty buckets, by time and then by descending count. Times are aligned to the Unix epoch.
+          maxItems: 100000
+          items:
+            type: object
+            required: [count]
+            properties:
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
+              value: {nullable: true, description: "The value of the field in by, or null where it is absent."}
+              count: {type: integer, format: int64}
+        generation: {type: integer, format: int64}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        incomplete: {type: boolean}
+        gaps: {$ref: "#/components/schemas/Gaps"}
+    Catalog:
+      type: object
+      required: [generation, retention_floor, sources, pins, nodes, gaps, next_cursor]
+      properties:
+        generation: {type: integer, format: int64}
+        retention_floor: {$ref: "#/components/schemas/Time"}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        pins:
+          type: array
+          description: The oldest of the count generations that each node pins.
+          items:
+            type: object
+            required: [node, generation, count]
+            properties:
+              node: {$ref: "#/components/schemas/NodeID"}
+              generation: {type: integer, format: int64}
+              count: {type: integer}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        gaps: {$ref: "#/components/schemas/Gaps"}
+        next_cursor: {type: string, nullable: true}
+    Source:
+      type: object
+      required: [group, kind, serving, id, first_window, last_window, row_count, bytes, nodes, files]
+      properties:
+        group: {$ref: "#/components/schemas/GroupID"}
+        kind: {$ref: "#/components/schemas/SourceKind"}
+        serving: {type: boolean, description: False while the source awaits reclaim.}
+        id: {type: integer, format: int64}
+        first_window: {type: integer, format: int64}
+        last_window: {type: integer, format: int64}
+        row_count: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeID"}}
+        files: {type: array, items: {type: string}}
+    Node:
+      type: object
+      required: [id, state, http, peer, failure_domain, incarnation, draining, voter, leader, disk_failing, missing_copies]
+      properties:
+        id: {$ref: "#/components/schemas/NodeID"}
+        state: {type: string, enum: [up, suspected, stopping, removed]}
+        http: {type: string}
+        peer: {type: string}
+        failure_domain: {type: string}
+        incarnation: {type: integer, format: int64}
+        draining: {type: boolean}
+        voter: {type: boolean}
+        leader: {type: boolean}
+        disk_failing: {type: boolean}
+        missing_copies: {type: integer}
+    Verification:
+      type: object
+      required: [checked_copies, checked_bytes, unreachable, damaged]
+      properties:
+        checked_copies: {type: integer}
+        checked_bytes: {type: integer, format: int64}
+        unreachable: {type: array, items: {$ref: "#/components/schemas/NodeID"}, description: The nodes whose copies were not checked.}
+        damaged:
+          type: array
+          items:
+            type: object
+            required: [node, group, source, cause, lost]
+            properties:
+              node: {$ref: "#/components/schemas/NodeID"}
+              group: {$ref: "#/components/schemas/GroupID"}
+              source: {type: string}
+              cause: {type: string}
+              lost: {type: boolean, description: No holder has a good copy. Otherwise the node restores its own.}
