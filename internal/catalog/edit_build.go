@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -170,7 +172,7 @@ func (g *Generation) replaceSources(build *Build, parts []*Part) error {
 	if err != nil {
 		return err
 	}
-	if summary := sumParts(parts); summary != input.Summary {
+	if summary := sumParts(parts).Summary; summary != input.Summary {
 		return newConflict("parts of windows %+v have the summary %+v, expected %+v", windows, summary, input.Summary)
 	}
 	retired := input.Parts
@@ -199,11 +201,21 @@ func (g *Generation) removeBuild(id BuildID) (*Build, error) {
 	return build, nil
 }
 
-func (s *Segment) setParts(parts []*Part) { s.Parts, s.Summary = parts, sumParts(parts) }
+func (s *Segment) setParts(parts []*Part) {
+	total := sumParts(parts)
+	s.Parts, s.Summary, s.MinShard, s.MaxShard = parts, total.Summary, total.MinShard, total.MaxShard
+}
 
-func sumParts(parts []*Part) (summary row.Summary) {
+// sumParts returns the info that covers parts and pages, without a file size or hashes.
+func sumParts(parts []*Part) PartInfo {
+	total := PartInfo{MinShard: math.MaxUint64, Page: PageInfo{MinBuild: math.MaxUint64}}
 	for _, part := range parts {
-		summary.Add(part.Info.Summary)
+		total.Summary.Add(part.Info.Summary)
+		total.MinShard, total.MaxShard = min(total.MinShard, part.Info.MinShard), max(total.MaxShard, part.Info.MaxShard)
+		total.DecodedSize += part.Info.DecodedSize
+		total.Page.PartCount += part.Info.GetPartCount()
+		total.Page.PartBytes += part.Info.GetPartBytes()
+		total.Page.MinBuild = min(total.Page.MinBuild, cmp.Or(part.Info.Page.MinBuild, part.ID.Build))
 	}
-	return summary
+	return total
 }

@@ -144,8 +144,9 @@ type Segment struct {
 	MergedAfter BuildID
 	// Parts holds parts and pages.
 	Parts []*Part
-	// Summary is the sum over Parts.
-	Summary row.Summary
+	// Summary, MinShard and MaxShard cover all of Parts.
+	Summary            row.Summary
+	MinShard, MaxShard row.ShardID
 }
 
 // BuildID identifies one attempt to build parts. It is allocated before any file is written.

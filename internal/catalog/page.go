@@ -49,19 +49,8 @@ func (p *Part) MayList(id PartID) bool {
 
 // describePage returns the info of the page that replaces entries, which can be parts and pages.
 func describePage(entries []*Part, contentHash uint64) PartInfo {
-	info := PartInfo{ContentHash: contentHash, MinShard: entries[0].Info.MinShard, Page: PageInfo{MinBuild: entries[0].ID.Build}}
-	for _, entry := range entries {
-		info.Summary.Add(entry.Info.Summary)
-		info.MinShard, info.MaxShard = min(info.MinShard, entry.Info.MinShard), max(info.MaxShard, entry.Info.MaxShard)
-		info.DecodedSize += entry.Info.DecodedSize
-		info.Page.PartCount += entry.Info.GetPartCount()
-		info.Page.PartBytes += entry.Info.GetPartBytes()
-		info.Page.MinBuild = min(info.Page.MinBuild, entry.ID.Build)
-		if entry.Info.IsPage() {
-			info.Page.MinBuild = min(info.Page.MinBuild, entry.Info.Page.MinBuild)
-		}
-	}
-	info.FileSize = int64(len(pageHeader) + info.Page.PartCount*pageRecordSize)
+	info := sumParts(entries)
+	info.FileSize, info.ContentHash = int64(len(pageHeader)+info.Page.PartCount*pageRecordSize), contentHash
 	return info
 }
 

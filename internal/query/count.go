@@ -96,7 +96,7 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 	}
 	counts := map[Bucket]int64{}
 	for remaining := x.cursor.Remaining; !remaining.IsEmpty(); {
-		planned, err := x.planRound(remaining, countRoundRows)
+		planned, err := x.planRound(ctx, remaining, countRoundRows)
 		if err != nil {
 			return nil, err
 		}

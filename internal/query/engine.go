@@ -119,15 +119,16 @@ type Config struct {
 // Engine coordinates queries on one node.
 type Engine struct {
 	Config
-	admission *admission
-	filters   *filterCache
+	admission    *admission
+	filters      *filterCache
+	catalogPages *catalogPageCache
 	// unresponsive maps the ID of a node that failed a call to the time of that failure.
 	unresponsive sync.Map
 }
 
 // NewEngine returns a coordinator.
 func NewEngine(config Config) *Engine {
-	return &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache()}
+	return &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache(), catalogPages: newCatalogPageCache()}
 }
 
 // Start takes a snapshot and returns its first page.

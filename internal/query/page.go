@@ -40,7 +40,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	}
 	for !remaining.IsEmpty() && len(hits) < limit {
 		startTime := time.Now()
-		planned, err := x.planRound(remaining, budget.rowCount)
+		planned, err := x.planRound(ctx, remaining, budget.rowCount)
 		if err != nil {
 			return nil, err
 		}

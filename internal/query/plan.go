@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // maxEnteringSources bounds the sources that one round opens, and so a page's memory, whatever the range.
 const maxEnteringSources = 1024
 
-// source is a part or a shard prefix that can hold rows of the snapshot.
+// source is a part, a catalog page or a shard prefix that can hold rows of the snapshot.
 type source struct {
 	sourceName
 	minTime, maxTime int64
@@ -21,6 +22,23 @@ type source struct {
 	// Exactly one of part and shard is set.
 	part  *catalog.Part
 	shard *catalog.Shard
+	// listedIn is the catalog page that lists part, or nil.
+	listedIn *catalog.Part
+}
+
+func newPartSource(group row.GroupID, part, listedIn *catalog.Part) *source {
+	summary := &part.Info.Summary
+	return &source{sourceName{Group: group, Part: part.ID, Info: &part.Info}, summary.MinTime, summary.MaxTime, summary.RowCount, part, nil, listedIn}
+}
+
+func (s *source) isCatalogPage() bool { return s.part != nil && s.Info.IsPage() }
+
+// getFileCount returns the number of parts or shards that the source stands for.
+func (s *source) getFileCount() int {
+	if s.part != nil {
+		return s.Info.GetPartCount()
+	}
+	return 1
 }
 
 func (s *source) getName() string {
@@ -43,7 +61,7 @@ func (s *source) getKind() string {
 // isServing reports whether the generation still reads these rows from this source.
 func (s *source) isServing(generation *catalog.Generation) bool {
 	if s.part != nil {
-		part, _ := generation.Groups[s.Group].FindPart(s.Part)
+		part, _ := generation.Groups[s.Group].FindPart(cmp.Or(s.listedIn, s.part).ID)
 		return part != nil
 	}
 	return generation.GetShard(s.Group, s.Shard) != nil
@@ -57,7 +75,21 @@ type round struct {
 
 // planRound returns the next stretch of remaining. It has the sources whose bounds span the scan position, and
 // those that the scan enters next, up to rowBudget rows. The stretch ends where the first other source begins.
-func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, error) {
+func (x *execution) planRound(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
+	// A catalog page first counts as one large source, so that a round loads only the pages that it reaches.
+	planned, err := x.selectNearest(remaining, rowBudget, x.visitResidentSources)
+	if err != nil || !slices.ContainsFunc(planned.sources, (*source).isCatalogPage) {
+		return planned, err
+	}
+	return x.selectNearest(planned.keys, rowBudget, func(isRelevant boundsTest, visit func(*source)) error {
+		return x.visitSources(ctx, isRelevant, visit)
+	})
+}
+
+// boundsTest reports whether a source with these inclusive time bounds can matter.
+type boundsTest func(minTime, maxTime int64) bool
+
+func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, visitAll func(boundsTest, func(*source)) error) (round, error) {
 	// getEntry maps the time at which the scan enters a source to a number that rises in scan order.
 	getEntry, position := func(minTime, _ int64) int64 { return minTime }, remaining.Low.Time
 	if x.cursor.Query.Descending {
@@ -65,31 +97,31 @@ func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, err
 	}
 	planned := round{keys: remaining}
 	var entering []*source
-	horizon := int64(math.MaxInt64)
-	keepNearest := func(count int) {
+	horizon, keptCount := int64(math.MaxInt64), 0
+	keepNearest := func() {
 		slices.SortFunc(entering, func(a, b *source) int {
 			return cmp.Compare(getEntry(a.minTime, a.maxTime), getEntry(b.minTime, b.maxTime))
 		})
-		if len(entering) > count {
-			entering, horizon = entering[:count], getEntry(entering[count].minTime, entering[count].maxTime)
+		fileCount, rowCount := 0, uint64(0)
+		for index, next := range entering {
+			if fileCount, rowCount = fileCount+next.getFileCount(), rowCount+next.rowCount; fileCount > maxEnteringSources || rowCount > rowBudget {
+				entering, horizon = entering[:index], getEntry(next.minTime, next.maxTime)
+				break
+			}
 		}
+		keptCount = len(entering)
 	}
 	isRelevant := func(minTime, maxTime int64) bool {
 		return remaining.OverlapsTimes(minTime, maxTime) && getEntry(minTime, maxTime) < horizon
 	}
-	err := x.visitSources(isRelevant, func(candidate *source) {
+	err := visitAll(isRelevant, func(candidate *source) {
 		if getEntry(candidate.minTime, candidate.maxTime) <= position {
 			planned.sources = append(planned.sources, candidate)
-		} else if entering = append(entering, candidate); len(entering) == 2*maxEnteringSources {
-			keepNearest(maxEnteringSources)
+		} else if entering = append(entering, candidate); len(entering) > 2*keptCount {
+			keepNearest()
 		}
 	})
-	keepNearest(maxEnteringSources)
-	count := 0
-	for ; count < len(entering) && entering[count].rowCount <= rowBudget; count++ {
-		rowBudget -= entering[count].rowCount
-	}
-	keepNearest(count)
+	keepNearest()
 	planned.sources = append(planned.sources, entering...)
 	switch {
 	case horizon == math.MaxInt64:
@@ -101,41 +133,102 @@ func (x *execution) planRound(remaining row.Range, rowBudget uint64) (round, err
 	return planned, err
 }
 
-// visitSources visits each source of the snapshot whose bounds pass isRelevant. The generation names one source per
-// window, so no position is visited twice.
-func (x *execution) visitSources(isRelevant func(minTime, maxTime int64) bool, visit func(*source)) error {
-	snapshot := &x.cursor.Snapshot
-	isInBase := x.newBaseTest()
-	visitReadable := func(candidate *source) {
-		if !isInBase(candidate) && (len(x.skipped) == 0 || !x.skipped[candidate.getName()]) {
+// visitSources visits each part and shard prefix of the snapshot whose bounds pass isRelevant. The generation names
+// one source per window, so no position is visited twice.
+func (x *execution) visitSources(ctx context.Context, isRelevant boundsTest, visit func(*source)) error {
+	var pages []*source
+	visitor := x.newSourceVisitor(isRelevant, func(entry *source) {
+		if entry.isCatalogPage() {
+			pages = append(pages, entry)
+		} else {
+			visit(entry)
+		}
+	})
+	if err := visitor.visitGeneration(); err != nil {
+		return err
+	}
+	loaded, err := x.loadCatalogPages(ctx, pages)
+	if err != nil {
+		return err
+	}
+	for _, page := range pages {
+		visitor.visitParts(page.Group, loaded[page], page.part)
+	}
+	return nil
+}
+
+// visitResidentSources is visitSources with each catalog page instead of its parts.
+func (x *execution) visitResidentSources(isRelevant boundsTest, visit func(*source)) error {
+	return x.newSourceVisitor(isRelevant, visit).visitGeneration()
+}
+
+// sourceVisitor visits sources roughly in scan order, so that a boundsTest that narrows skips most of them.
+type sourceVisitor struct {
+	*execution
+	isRelevant boundsTest
+	visit      func(*source)
+	// publishedBase contains the parts that a tail has already delivered. It is empty for a query.
+	publishedBase catalog.Snapshot
+}
+
+func (x *execution) newSourceVisitor(isRelevant boundsTest, visit func(*source)) *sourceVisitor {
+	visitor := &sourceVisitor{execution: x, isRelevant: isRelevant}
+	visitor.visit = func(candidate *source) {
+		if len(x.skipped) == 0 || !x.skipped[candidate.getName()] {
 			visit(candidate)
 		}
 	}
-	for _, id := range x.getGroups() {
-		group := x.generation.Groups[id]
+	if x.cursor.Snapshot.Base != nil {
+		visitor.publishedBase = x.getPublishedBase()
+	}
+	return visitor
+}
+
+func (v *sourceVisitor) visitGeneration() error {
+	snapshot, isRelevant := &v.cursor.Snapshot, v.isRelevant
+	for _, id := range v.getGroups() {
+		group := v.generation.Groups[id]
 		for _, journal := range group.Journals {
 			for _, shard := range journal.Shards {
-				candidate, err := getShardSource(group, shard, snapshot)
+				prefix, err := getShardSource(group, shard, snapshot)
 				if err != nil {
 					return err
 				}
-				if candidate != nil && isRelevant(candidate.minTime, candidate.maxTime) {
-					visitReadable(candidate)
+				if prefix != nil && isRelevant(prefix.minTime, prefix.maxTime) && !snapshot.IsInBase(row.Position{Shard: shard.ID, Offset: prefix.Length - 1}) {
+					v.visit(prefix)
 				}
 			}
 		}
-		for _, segment := range group.Segments {
-			if !isRelevant(segment.Summary.MinTime, segment.Summary.MaxTime) {
+		for index := range group.Segments {
+			segment := group.Segments[v.getScanIndex(index, len(group.Segments))]
+			if !isRelevant(segment.Summary.MinTime, segment.Summary.MaxTime) || !v.hasVisibleShards(segment.MinShard, segment.MaxShard) {
 				continue
 			}
-			for _, part := range segment.Parts {
-				if summary := &part.Info.Summary; part.Info.MinShard <= snapshot.LastShard && isRelevant(summary.MinTime, summary.MaxTime) {
-					visitReadable(&source{sourceName{Group: id, Part: part.ID, Info: &part.Info}, summary.MinTime, summary.MaxTime, summary.RowCount, part, nil})
-				}
-			}
+			v.visitParts(id, segment.Parts, nil)
 		}
 	}
 	return nil
+}
+
+func (v *sourceVisitor) visitParts(group row.GroupID, parts []*catalog.Part, listedIn *catalog.Part) {
+	for index := range parts {
+		part := parts[v.getScanIndex(index, len(parts))]
+		if info := &part.Info; v.isRelevant(info.Summary.MinTime, info.Summary.MaxTime) && v.hasVisibleShards(info.MinShard, info.MaxShard) {
+			v.visit(newPartSource(group, part, listedIn))
+		}
+	}
+}
+
+func (v *sourceVisitor) getScanIndex(index, count int) int {
+	if v.cursor.Query.Descending {
+		return count - 1 - index
+	}
+	return index
+}
+
+// hasVisibleShards reports whether published rows of these shards can be in the snapshot.
+func (v *sourceVisitor) hasVisibleShards(minShard, maxShard row.ShardID) bool {
+	return minShard <= v.cursor.Snapshot.LastShard && !v.publishedBase.ContainsShards(minShard, maxShard)
 }
 
 // getShardSource returns the visible prefix of a shard, or nil if it is empty.

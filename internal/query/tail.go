@@ -95,21 +95,6 @@ func (x *execution) readTailPage(ctx context.Context, limit int) (*Page, error) 
 	return page, err
 }
 
-// newBaseTest returns a function that reports whether all rows of a source are in the base of the snapshot.
-func (x *execution) newBaseTest() func(*source) bool {
-	snapshot := &x.cursor.Snapshot
-	if snapshot.Base == nil {
-		return func(*source) bool { return false }
-	}
-	published := x.getPublishedBase()
-	return func(candidate *source) bool {
-		if candidate.part != nil {
-			return published.ContainsShards(candidate.Info.MinShard, candidate.Info.MaxShard)
-		}
-		return snapshot.IsInBase(row.Position{Shard: candidate.Shard, Offset: candidate.Length - 1})
-	}
-}
-
 // getPublishedBase returns the base without the frontiers of shards that a journal still serves. No part has their
 // rows, although the IDs of a compacted part's shards can span those of another group.
 func (x *execution) getPublishedBase() catalog.Snapshot {

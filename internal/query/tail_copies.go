@@ -73,7 +73,7 @@ func (x *execution) findInBase(ctx context.Context, hits []hit) (map[row.Key]boo
 	for group, keys := range groupKeys {
 		base.cursor.Query.Groups = []row.GroupID{group}
 		isRelevant := func(minTime, maxTime int64) bool { return len(keys.selectTimes(minTime, maxTime)) > 0 }
-		if err := base.visitSources(isRelevant, func(candidate *source) {
+		if err := base.visitSources(ctx, isRelevant, func(candidate *source) {
 			sources, sourceKeys[candidate] = append(sources, candidate), keys.selectTimes(candidate.minTime, candidate.maxTime)
 		}); err != nil {
 			return nil, err

@@ -1,0 +1,127 @@
+package query
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+// maxCachedParts bounds the cache of catalog pages at about 35 MB. At 3 million rows a second, the pages of all groups
+// that span one time list about 150,000 parts.
+const maxCachedParts = 1 << 18
+
+var catalogPageMethod = rpc.Method[[]sourceName, catalogPageResponse]{Name: "query.catalog_page", Class: rpc.ClassQuery}
+
+type catalogPageResponse struct {
+	// Contents parallels the request.
+	Contents [][]byte
+	Failures sourceFailures
+	// parts holds the decoded Contents at the coordinator.
+	parts [][]*catalog.Part
+}
+
+func (r *catalogPageResponse) getFailures() sourceFailures { return r.Failures }
+
+func (r *replica) handleCatalogPage(_ context.Context, names *[]sourceName) (*catalogPageResponse, error) {
+	response := &catalogPageResponse{Contents: make([][]byte, len(*names)), Failures: sourceFailures{}}
+	for index, name := range *names {
+		var err error
+		if response.Contents[index], _, err = r.store.ReadLocalPage(name.Part, *name.Info); err != nil {
+			response.Failures[index] = err.Error()
+		}
+	}
+	return response, nil
+}
+
+// catalogPageCache holds the parts of the most recently used catalog pages.
+type catalogPageCache struct {
+	mutex     sync.Mutex
+	pages     *simplelru.LRU[catalog.PartID, []*catalog.Part]
+	partCount int
+}
+
+func newCatalogPageCache() *catalogPageCache {
+	cache := &catalogPageCache{}
+	// NewLRU fails only for a size below 1.
+	cache.pages, _ = simplelru.NewLRU(math.MaxInt, func(_ catalog.PartID, parts []*catalog.Part) { cache.partCount -= len(parts) })
+	return cache
+}
+
+func (c *catalogPageCache) getParts(page catalog.PartID) ([]*catalog.Part, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pages.Get(page)
+}
+
+func (c *catalogPageCache) addParts(page catalog.PartID, parts []*catalog.Part) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pages.Remove(page)
+	c.pages.Add(page, parts)
+	for c.partCount += len(parts); c.partCount > maxCachedParts; {
+		c.pages.RemoveOldest()
+	}
+}
+
+// ReadCatalogPages returns the parts that the pages among entries list. It ignores the other entries.
+func (e *Engine) ReadCatalogPages(ctx context.Context, group row.GroupID, entries []*catalog.Part) (parts []*catalog.Part, err error) {
+	var pages []*source
+	for _, entry := range entries {
+		if entry.Info.IsPage() {
+			pages = append(pages, newPartSource(group, entry, nil))
+		}
+	}
+	loaded, err := (&execution{Engine: e}).loadCatalogPages(ctx, pages)
+	for _, page := range pages {
+		parts = append(parts, loaded[page]...)
+	}
+	return parts, err
+}
+
+// loadCatalogPages returns the parts of every page, from the cache or from the page's holders.
+func (x *execution) loadCatalogPages(ctx context.Context, pages []*source) (map[*source][]*catalog.Part, error) {
+	loaded := make(map[*source][]*catalog.Part, len(pages))
+	var uncached []*source
+	for _, page := range pages {
+		var isCached bool
+		if loaded[page], isCached = x.catalogPages.getParts(page.Part); !isCached {
+			uncached = append(uncached, page)
+		}
+	}
+	if len(uncached) == 0 {
+		return loaded, nil
+	}
+	replies, err := dispatch(ctx, x, uncached, x.fetchCatalogPages)
+	for _, received := range replies {
+		for index, page := range received.sources {
+			if page != nil {
+				loaded[page] = received.response.parts[index]
+				x.catalogPages.addParts(page.Part, loaded[page])
+			}
+		}
+	}
+	return loaded, err
+}
+
+func (e *Engine) fetchCatalogPages(ctx context.Context, address string, pages []*source) (*catalogPageResponse, error) {
+	response, err := catalogPageMethod.Call(ctx, e.Endpoint, address, new(getNames(pages)))
+	if err != nil {
+		return nil, err
+	}
+	response.parts = make([][]*catalog.Part, len(pages))
+	for index, page := range pages {
+		if _, isFailed := response.Failures[index]; isFailed {
+			continue
+		}
+		if response.parts[index], err = catalog.DecodePage(response.Contents[index], *page.Info); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
