@@ -45,8 +45,12 @@ type Source struct {
 	Start       time.Time  `json:"start,omitzero"`
 	End         time.Time  `json:"end,omitzero"`
 	Nodes       []uint32   `json:"nodes"`
-	// Files names the source's shards or parts.
+	// PartCount includes the parts that catalog pages list.
+	PartCount int `json:"part_count"`
+	// Files names the source's shards, or its parts and catalog pages. GetCatalog adds the parts in those pages.
 	Files []string `json:"files"`
+	// FilesError says why GetCatalog could not add them.
+	FilesError string `json:"files_error,omitzero"`
 }
 
 // Pin is the oldest of the Count generations that a node holds back from reclaim.
@@ -71,20 +75,24 @@ type Node struct {
 	MissingCopies int    `json:"missing_copies"`
 }
 
-// GetCatalog returns the catalog with all its sources.
+// GetCatalog returns the catalog with all its sources and their files. It reads every catalog page.
 func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
-	return c.GetRecentCatalog(ctx, 0)
+	return c.listSources(ctx, 0, true)
 }
 
 // GetRecentCatalog returns the catalog with its newest maxSources sources; 0 means all. If the sources span several
 // responses, the other fields are those of the first.
 func (c *Client) GetRecentCatalog(ctx context.Context, maxSources int) (*Catalog, error) {
-	catalog, err := c.GetCatalogPage(ctx, "", min(maxSources, DefaultLimit))
+	return c.listSources(ctx, maxSources, false)
+}
+
+func (c *Client) listSources(ctx context.Context, maxSources int, isExpanded bool) (*Catalog, error) {
+	catalog, err := c.requestCatalog(ctx, "", min(maxSources, DefaultLimit), isExpanded)
 	if err != nil {
 		return nil, err
 	}
 	for catalog.NextCursor != "" && (maxSources <= 0 || len(catalog.Sources) < maxSources) {
-		page, err := c.GetCatalogPage(ctx, catalog.NextCursor, min(maxSources-len(catalog.Sources), DefaultLimit))
+		page, err := c.requestCatalog(ctx, catalog.NextCursor, min(maxSources-len(catalog.Sources), DefaultLimit), isExpanded)
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +104,14 @@ func (c *Client) GetRecentCatalog(ctx context.Context, maxSources int) (*Catalog
 // GetCatalogPage returns one response of the catalog. An empty cursor selects the first, and a limit of 0 or less
 // the server's default number of sources.
 func (c *Client) GetCatalogPage(ctx context.Context, cursor string, limit int) (*Catalog, error) {
+	return c.requestCatalog(ctx, cursor, limit, false)
+}
+
+func (c *Client) requestCatalog(ctx context.Context, cursor string, limit int, isExpanded bool) (*Catalog, error) {
 	parameters := url.Values{}
+	if isExpanded {
+		parameters.Set("expand", "true")
+	}
 	if cursor != "" {
 		parameters.Set("cursor", cursor)
 	}

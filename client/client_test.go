@@ -161,9 +161,9 @@ func TestForeignResponseIsAnError(t *testing.T) {
 
 func TestGetCatalogFollowsCursors(t *testing.T) {
 	responses := map[string]string{
-		"":             `{"generation":7,"sources":[{"id":3}],"next_cursor":"a+b"}`,
-		"limit=2":      `{"generation":7,"sources":[{"id":3},{"id":2}],"next_cursor":"c"}`,
-		"cursor=a%2Bb": `{"generation":8,"sources":[{"id":2},{"id":1}],"next_cursor":null}`,
+		"expand=true":              `{"generation":7,"sources":[{"id":3}],"next_cursor":"a+b"}`,
+		"limit=2":                  `{"generation":7,"sources":[{"id":3},{"id":2}],"next_cursor":"c"}`,
+		"cursor=a%2Bb&expand=true": `{"generation":8,"sources":[{"id":2},{"id":1}],"next_cursor":null}`,
 	}
 	c := newClient(t, []http.HandlerFunc{func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, responses[r.URL.RawQuery]) }})
 	catalog, err := c.GetCatalog(t.Context())

@@ -1,11 +1,7 @@
 package builder
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"slices"
-	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
@@ -17,8 +13,6 @@ const (
 	// strideSize is the decoded size after which a slice has read the same fraction of every shard. Shards fill at
 	// similar rates, so this keeps the parts of one window nearly disjoint in time.
 	strideSize = 4 << 20
-	// minLateness is the least distance from a window at which a row goes to a part for late or future rows.
-	minLateness = 2 * time.Second
 )
 
 // buildParts writes, verifies and stores the parts of one slice of a build, and returns them by index.
@@ -27,16 +21,20 @@ func (b *builder) buildParts(ctx context.Context, generation *catalog.Generation
 	if err != nil {
 		return nil, err
 	}
+	output := &output{builder: b, build: build, sliceIndex: sliceIndex, nodes: generation.Copysets[build.Slices[sliceIndex].Copyset].Nodes}
+	if build.IsPaging {
+		err = b.writePage(ctx, generation, input.Parts, output)
+		return output.parts, err
+	}
 	w, err := b.workspaces.acquireWorkspace(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer b.workspaces.releaseWorkspace(w)
-	lateness := int64(max(generation.Settings.SealInterval/2, minLateness))
-	output := &output{builder: b, build: build, sliceIndex: sliceIndex, nodes: generation.Copysets[build.Slices[sliceIndex].Copyset].Nodes}
+	low, high := input.Output.GetBoundaries(generation.Settings.SealInterval)
 	s := &slice{workspace: w, pool: b.Pool, index: uint64(sliceIndex), count: uint64(len(build.Slices))}
 	s.Builder = segment.NewBuilder(segment.BuilderOptions{
-		Boundaries: []int64{input.Output.OpenTime - lateness, max(input.Output.OpenTime, input.Output.CloseTime) + lateness},
+		Boundaries: []int64{low, high},
 		Workspace:  &w.Workspace,
 		Yield:      func() { s.task.Yield() },
 		Emit: func(content []byte, info catalog.PartInfo) error {
@@ -46,7 +44,7 @@ func (b *builder) buildParts(ctx context.Context, generation *catalog.Generation
 	if input.Journal != nil {
 		err = b.readJournal(ctx, s, input.Journal)
 	} else {
-		err = b.readParts(ctx, s, generation, input.Parts)
+		err = b.mergeParts(ctx, s, generation, input.Parts)
 	}
 	if err == nil {
 		err = s.compute(ctx, s.Finish)
@@ -109,29 +107,6 @@ func (s *slice) addBatches(position row.Position) error {
 		start = end
 		position.Offset++
 		s.task.Yield()
-	}
-	return nil
-}
-
-// readParts adds the slice's fraction of the parts.
-func (b *builder) readParts(ctx context.Context, s *slice, generation *catalog.Generation, parts []*catalog.Part) error {
-	slices.SortFunc(parts, func(a, b *catalog.Part) int { return cmp.Compare(a.Info.Summary.MaxTime, b.Info.Summary.MaxTime) })
-	partCount := uint64(len(parts))
-	for _, part := range parts[partCount*s.index/s.count : partCount*(s.index+1)/s.count] {
-		content, err := b.Store.ReadPart(ctx, generation, part)
-		if content == nil {
-			return err
-		}
-		err = s.compute(ctx, func() error {
-			opened, err := segment.OpenPart(bytes.NewReader(content), part.Info, segment.NewCache(0))
-			if err != nil {
-				return err
-			}
-			return s.AddPart(opened)
-		})
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }

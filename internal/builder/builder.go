@@ -1,5 +1,5 @@
 // Package builder runs the builds that the catalog assigns to a node: publications of sealed journals, and
-// compactions of Segments.
+// compactions and pages of Segments.
 package builder
 
 import (

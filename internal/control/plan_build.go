@@ -28,6 +28,8 @@ type buildPlanner struct {
 	edits []catalog.Edit
 	// sliceCounts holds the number of unfinished slices of each node.
 	sliceCounts map[row.NodeID]int
+	// selected is the buffer of selectParts.
+	selected []*catalog.Part
 }
 
 // planBuilds aborts builds whose node is gone, and starts the publications and compactions that are due.
@@ -51,7 +53,7 @@ func (s *scheduler) planBuilds() []catalog.Edit {
 		for _, journal := range group.Journals {
 			if journal.IsSealed() {
 				sliceCount := int((journal.SumSeals().DecodedSize + bytesPerSlice - 1) / bytesPerSlice)
-				p.planBuild(catalog.Windows{Group: id, FirstWindow: journal.Window, LastWindow: journal.Window}, nil, sliceCount)
+				p.planBuild(catalog.StartBuild{Windows: catalog.Windows{Group: id, FirstWindow: journal.Window, LastWindow: journal.Window}}, sliceCount)
 			}
 		}
 		p.planCompactions(id, group)
@@ -59,16 +61,15 @@ func (s *scheduler) planBuilds() []catalog.Edit {
 	return p.edits
 }
 
-// planBuild starts a build of the windows, or merges them if sliceCount is 0, unless a build is running.
-func (p *buildPlanner) planBuild(windows catalog.Windows, inputs []catalog.PartID, sliceCount int) {
-	if p.generation.IsBuilding(windows) {
+// planBuild places and starts a build, or merges its windows if sliceCount is 0, unless a build is running.
+func (p *buildPlanner) planBuild(start catalog.StartBuild, sliceCount int) {
+	if p.generation.IsBuilding(start.Windows) {
 		return
 	}
 	if sliceCount == 0 {
-		p.edits = append(p.edits, catalog.Edit{MergeWindows: &catalog.MergeWindows{Windows: windows}})
+		p.edits = append(p.edits, catalog.Edit{MergeWindows: &catalog.MergeWindows{Windows: start.Windows}})
 		return
 	}
-	start := &catalog.StartBuild{Windows: windows, Inputs: inputs}
 	for range min(sliceCount, len(p.generation.Nodes)) {
 		placement := p.placeSlice()
 		if placement.RequiredCopies < p.generation.Settings.GetQuorum() {
@@ -77,7 +78,7 @@ func (p *buildPlanner) planBuild(windows catalog.Windows, inputs []catalog.PartI
 		p.sliceCounts[placement.Builder.Node]++
 		start.Placements = append(start.Placements, placement)
 	}
-	p.edits = append(p.edits, catalog.Edit{StartBuild: start})
+	p.edits = append(p.edits, catalog.Edit{StartBuild: &start})
 }
 
 // placeSlice chooses the least busy node and a copyset that contains it.

@@ -1,28 +1,97 @@
 package control
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 )
 
 const (
-	// compactionFanIn Segments of one level merge into one of the next, so a row is rewritten at most maxLevel times.
+	// compactionFanIn Segments of one level merge into one of the next. A row is rewritten at most once after each
+	// merge, and so at most maxLevel times.
 	compactionFanIn = 8
 	maxLevel        = 3
-	// smallPartSize is the decoded size below which compaction rewrites a part. Larger parts are carried over.
+	// smallPartSize is the decoded size below which compaction rewrites a part even if its rows are on time.
 	smallPartSize = 8 << 20
+	// maxCompactionSize is the decoded size at which a compaction takes no further input.
+	maxCompactionSize = 1 << 30
 )
 
-// planCompactions starts the compactions of a group that are due.
+// timeClass is the position of a part's rows relative to the windows of its Segment.
+type timeClass int
+
+const (
+	classOnTime timeClass = iota
+	classLate
+	classFuture
+)
+
+// planCompactions starts the merges, compactions and pages of a group that are due.
 func (p *buildPlanner) planCompactions(id row.GroupID, group *catalog.Group) {
 	for _, run := range findCompactionRuns(group.Segments) {
-		windows := catalog.Windows{Group: id, FirstWindow: run[0].FirstWindow, LastWindow: run[len(run)-1].LastWindow}
-		if inputs := listSmallParts(run); len(inputs) < 2 {
-			p.planBuild(windows, nil, 0)
-		} else {
-			p.planBuild(windows, inputs, 1)
+		p.planBuild(catalog.StartBuild{Windows: catalog.Windows{Group: id, FirstWindow: run[0].FirstWindow, LastWindow: run[len(run)-1].LastWindow}}, 0)
+	}
+	now := p.member.config.Now().UnixNano()
+	for _, segment := range group.Segments {
+		start := catalog.StartBuild{Windows: catalog.Windows{Group: id, FirstWindow: segment.FirstWindow, LastWindow: segment.LastWindow}}
+		inputs := p.selectCompactionInputs(segment)
+		if start.IsPaging = inputs == nil; start.IsPaging {
+			inputs = p.selectPageInputs(segment, now)
+		}
+		for _, part := range inputs {
+			start.Inputs = append(start.Inputs, part.ID)
+		}
+		if len(inputs) > 0 {
+			p.planBuild(start, 1)
 		}
 	}
+}
+
+// selectCompactionInputs returns the earliest of the small, late and future parts that a merge has brought together,
+// or nil. Each window's late rows span days, so without this a query at an old time would open a part of every
+// later window.
+func (p *buildPlanner) selectCompactionInputs(segment *catalog.Segment) []*catalog.Part {
+	candidates := p.selectParts(segment, func(part *catalog.Part, class timeClass) bool {
+		return part.ID.Build <= segment.MergedAfter && (class != classOnTime || isSmall(part))
+	})
+	if len(candidates) < 2 {
+		return nil
+	}
+	sortByTime(candidates)
+	count, size := 0, uint64(0)
+	for ; count < len(candidates) && (count < 2 || size < maxCompactionSize); count++ {
+		size += candidates[count].Info.DecodedSize
+	}
+	return candidates[:count]
+}
+
+// selectParts returns the matching parts and pages of a Segment. The result is valid until the next call.
+func (p *buildPlanner) selectParts(segment *catalog.Segment, isMatch func(*catalog.Part, timeClass) bool) []*catalog.Part {
+	low, high := segment.GetBoundaries(p.generation.Settings.SealInterval)
+	p.selected = p.selected[:0]
+	for _, part := range segment.Parts {
+		class := classOnTime
+		if part.Info.Summary.MinTime < low {
+			class = classLate
+		} else if part.Info.Summary.MaxTime >= high {
+			class = classFuture
+		}
+		if isMatch(part, class) {
+			p.selected = append(p.selected, part)
+		}
+	}
+	return p.selected
+}
+
+// isSmall reports whether a part, or the average part of a page, is small.
+func isSmall(part *catalog.Part) bool {
+	return part.Info.DecodedSize < smallPartSize*uint64(part.Info.GetPartCount())
+}
+
+func sortByTime(parts []*catalog.Part) {
+	slices.SortStableFunc(parts, func(a, b *catalog.Part) int { return cmp.Compare(a.Info.Summary.MinTime, b.Info.Summary.MinTime) })
 }
 
 // findCompactionRuns returns the complete runs of Segments of one level. Runs are aligned to multiples of their
@@ -48,15 +117,4 @@ func findCompactionRuns(segments []*catalog.Segment) (runs [][]*catalog.Segment)
 		start = end - 1
 	}
 	return runs
-}
-
-func listSmallParts(segments []*catalog.Segment) (parts []catalog.PartID) {
-	for _, segment := range segments {
-		for _, part := range segment.Parts {
-			if part.Info.DecodedSize < smallPartSize {
-				parts = append(parts, part.ID)
-			}
-		}
-	}
-	return parts
 }

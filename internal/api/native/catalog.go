@@ -18,6 +18,8 @@ import (
 
 const (
 	defaultSourceLimit = 2000
+	// maxListedFiles ends a response early. It still holds the source that crosses the limit.
+	maxListedFiles = 100_000
 	// reportTimeout bounds the wait for the leader. Without one, the answer has only this node's own knowledge.
 	reportTimeout       = time.Second
 	catalogCursorFormat = "%d.%d.%d.%d"
@@ -44,9 +46,19 @@ type catalogSource struct {
 	Bytes       uint64               `json:"bytes"`
 	*timeRange
 	Nodes []row.NodeID `json:"nodes"`
-	// Files names the source's shards or parts.
+	// PartCount includes the parts that catalog pages list.
+	PartCount int `json:"part_count"`
+	// Files names the source's shards, or its parts and catalog pages and, on request, the parts in those pages.
 	Files []string `json:"files"`
-	order sourceOrder
+	// FilesError says why the requested parts of catalog pages are absent from Files.
+	FilesError string `json:"files_error,omitempty"`
+}
+
+// sourceEntry is a journal or a Segment that a response can describe.
+type sourceEntry struct {
+	order   sourceOrder
+	journal *catalog.Journal
+	segment *catalog.Segment
 }
 
 // sourceOrder sorts sources newest first. retiredAt is 0 for a serving source.
@@ -88,6 +100,10 @@ func (s *Server) handleCatalog(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || limit < 1 {
 		return failure.Errorf(failure.InvalidRequest, "limit is %q, expected a positive integer", r.FormValue("limit"))
 	}
+	isExpanded, err := strconv.ParseBool(cmp.Or(r.FormValue("expand"), "false"))
+	if err != nil {
+		return failure.Errorf(failure.InvalidRequest, "expand is %q, expected true or false", r.FormValue("expand"))
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), reportTimeout)
 	defer cancel()
 	report, err := s.Member.GetReport(ctx)
@@ -101,42 +117,57 @@ func (s *Server) handleCatalog(w http.ResponseWriter, r *http.Request) error {
 		if _, err := fmt.Sscanf(text, catalogCursorFormat, &start.openTime, &start.group, &start.window, &start.retiredAt); err != nil {
 			return failure.Errorf(failure.InvalidRequest, "cursor %q is not a catalog cursor", text)
 		}
-		sources = slices.DeleteFunc(sources, func(source catalogSource) bool { return source.order.compare(start) < 0 })
+		sources = slices.DeleteFunc(sources, func(source sourceEntry) bool { return source.order.compare(start) < 0 })
 	}
-	response := catalogResponse{Generation: generation.Number, RetentionFloor: timestamp(generation.Floor), Sources: sources, Gaps: listGaps(generation)}
-	if len(sources) > limit {
-		next := sources[limit].order
-		response.Sources, response.NextCursor = sources[:limit], new(fmt.Sprintf(catalogCursorFormat, next.openTime, next.group, next.window, next.retiredAt))
+	response := catalogResponse{Generation: generation.Number, RetentionFloor: timestamp(generation.Floor), Sources: []catalogSource{}, Gaps: listGaps(generation)}
+	fileCount := 0
+	for _, entry := range sources {
+		if next := entry.order; len(response.Sources) == limit || fileCount >= maxListedFiles {
+			response.NextCursor = new(fmt.Sprintf(catalogCursorFormat, next.openTime, next.group, next.window, next.retiredAt))
+			break
+		}
+		var source catalogSource
+		if entry.journal != nil {
+			source = describeJournal(entry)
+		} else {
+			source = s.describeSegment(r.Context(), generation, entry, isExpanded)
+		}
+		response.Sources, fileCount = append(response.Sources, source), fileCount+len(source.Files)
 	}
 	response.Nodes, response.Pins = listNodes(generation, report)
 	return WriteJSON(w, response)
 }
 
 // listSources returns the serving and the retired sources. Segments without rows have no file and are left out.
-func listSources(generation *catalog.Generation) []catalogSource {
-	sources := []catalogSource{}
+func listSources(generation *catalog.Generation) (sources []sourceEntry) {
+	addJournal := func(group row.GroupID, journal *catalog.Journal, retiredAt uint64) {
+		sources = append(sources, sourceEntry{order: sourceOrder{journal.OpenTime, group, journal.Window, retiredAt}, journal: journal})
+	}
+	addSegment := func(group row.GroupID, segment *catalog.Segment, retiredAt uint64) {
+		if len(segment.Parts) > 0 {
+			sources = append(sources, sourceEntry{order: sourceOrder{segment.OpenTime, group, segment.FirstWindow, retiredAt}, segment: segment})
+		}
+	}
 	for index, group := range generation.Groups {
 		for _, journal := range group.Journals {
-			sources = append(sources, describeJournal(row.GroupID(index), journal, 0))
+			addJournal(row.GroupID(index), journal, 0)
 		}
 		for _, segment := range group.Segments {
-			if len(segment.Parts) > 0 {
-				sources = append(sources, describeSegment(generation, row.GroupID(index), segment, 0))
-			}
+			addSegment(row.GroupID(index), segment, 0)
 		}
 	}
 	for _, retired := range generation.Retired {
 		if retired.Journal != nil {
-			sources = append(sources, describeJournal(retired.Group, retired.Journal, retired.Generation))
-		} else {
-			sources = append(sources, describeSegment(generation, retired.Group, &catalog.Segment{Parts: retired.Parts}, retired.Generation))
+			addJournal(retired.Group, retired.Journal, retired.Generation)
 		}
+		addSegment(retired.Group, &catalog.Segment{Parts: retired.Parts}, retired.Generation)
 	}
-	slices.SortFunc(sources, func(a, b catalogSource) int { return a.order.compare(b.order) })
+	slices.SortFunc(sources, func(a, b sourceEntry) int { return a.order.compare(b.order) })
 	return sources
 }
 
-func describeJournal(group row.GroupID, journal *catalog.Journal, retiredAt uint64) catalogSource {
+func describeJournal(entry sourceEntry) catalogSource {
+	journal := entry.journal
 	seals := journal.SumSeals()
 	source := catalogSource{
 		Kind: "active", ID: uint64(journal.Shards[0].ID), FirstWindow: journal.Window, LastWindow: journal.Window, Bytes: seals.DecodedSize,
@@ -147,22 +178,31 @@ func describeJournal(group row.GroupID, journal *catalog.Journal, retiredAt uint
 	for _, shard := range journal.Shards {
 		source.Nodes, source.Files = append(source.Nodes, shard.GetNodes()...), append(source.Files, catalog.FormatShard(shard.ID))
 	}
-	return completeSource(source, seals.Summary, sourceOrder{journal.OpenTime, group, journal.Window, retiredAt})
+	return completeSource(source, seals.Summary, entry.order)
 }
 
-func describeSegment(generation *catalog.Generation, group row.GroupID, segment *catalog.Segment, retiredAt uint64) catalogSource {
-	source := catalogSource{Kind: "segment", FirstWindow: segment.FirstWindow, LastWindow: segment.LastWindow}
+func (s *Server) describeSegment(ctx context.Context, generation *catalog.Generation, entry sourceEntry, isExpanded bool) catalogSource {
+	source, files := catalogSource{Kind: "segment", FirstWindow: entry.segment.FirstWindow, LastWindow: entry.segment.LastWindow}, entry.segment.Parts
 	var summary row.Summary
-	for _, part := range segment.Parts {
+	for _, part := range files {
 		summary.Add(part.Info.Summary)
-		source.ID, source.Bytes = max(source.ID, uint64(part.ID.Build)), source.Bytes+uint64(part.Info.FileSize)
+		source.ID, source.Bytes = max(source.ID, uint64(part.ID.Build)), source.Bytes+uint64(part.Info.GetPartBytes())
+		source.PartCount += part.Info.GetPartCount()
+	}
+	if isExpanded {
+		listed, err := s.Engine.ReadCatalogPages(ctx, entry.order.group, files)
+		if files = slices.Concat(files, listed); err != nil {
+			source.FilesError = err.Error()
+		}
+	}
+	for _, part := range files {
 		source.Nodes, source.Files = append(source.Nodes, generation.Copysets[part.Copyset].Nodes...), append(source.Files, catalog.FormatPart(part.ID))
 	}
-	return completeSource(source, summary, sourceOrder{segment.OpenTime, group, segment.FirstWindow, retiredAt})
+	return completeSource(source, summary, entry.order)
 }
 
 func completeSource(source catalogSource, summary row.Summary, order sourceOrder) catalogSource {
-	source.Group, source.Serving, source.RowCount, source.order = order.group, order.retiredAt == 0, summary.RowCount, order
+	source.Group, source.Serving, source.RowCount = order.group, order.retiredAt == 0, summary.RowCount
 	source.Nodes = slices.Compact(slices.Sorted(slices.Values(source.Nodes)))
 	if summary.RowCount > 0 {
 		source.timeRange = new(newTimeRange(summary.MinTime, summary.MaxTime))

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+)
+
+const (
+	// residentPinTimeouts is the age, in pin timeouts, at which a Segment's parts move to pages. By default that is
+	// 30 minutes, after the second merge and beyond the range of most queries.
+	residentPinTimeouts = 60
+	// A page needs one part for each residentTimePerPart of that age: 7 by default. Fewer would save little memory.
+	residentTimePerPart = 4 * time.Minute
+	// pagingDelay leaves time for the edit that follows an ExpandPage.
+	pagingDelay = time.Second
+)
+
+type pagingDue *catalog.Segment
+
+// selectPageInputs returns the parts and pages of a Segment that should become one page now, or nil. A page holds
+// one time class, so that a query reads the pages of other times only for their late or future rows.
+func (p *buildPlanner) selectPageInputs(segment *catalog.Segment, now int64) []*catalog.Part {
+	settings := &p.generation.Settings
+	residentTime := residentPinTimeouts * settings.PinTimeout
+	if time.Duration(now-segment.OpenTime) < residentTime {
+		return nil
+	}
+	for _, class := range [...]timeClass{classOnTime, classLate, classFuture} {
+		candidates := p.selectParts(segment, func(part *catalog.Part, partClass timeClass) bool {
+			// A page is one input of a compaction, so large parts that the next level rewrites would exceed its size.
+			isDeferred := class != classOnTime && segment.Level < maxLevel && !isSmall(part)
+			return partClass == class && !isDeferred && part.Info.GetPartCount() <= catalog.MaxPageParts/2
+		})
+		pageCount := countFunc(candidates, func(part *catalog.Part) bool { return part.Info.IsPage() })
+		if pageCount < 2 && len(candidates)-pageCount < max(1, int(residentTime/residentTimePerPart)) {
+			continue
+		}
+		if p.getAge(pagingDue(segment)) < pagingDelay {
+			return nil
+		}
+		sortByTime(candidates)
+		partCount := 0
+		if end := slices.IndexFunc(candidates, func(part *catalog.Part) bool {
+			partCount += part.Info.GetPartCount()
+			return partCount > catalog.MaxPageParts
+		}); end >= 0 {
+			return candidates[:end]
+		}
+		return candidates
+	}
+	return nil
+}
+
+func countFunc[T any](items []T, isCounted func(T) bool) (count int) {
+	for _, item := range items {
+		if isCounted(item) {
+			count++
+		}
+	}
+	return count
+}
