@@ -25,6 +25,10 @@ type selectRequest struct {
 	Part     catalog.PartID
 }
 
+func (r *selectRequest) filterParts(parts []*catalog.Part) []*catalog.Part {
+	return slices.DeleteFunc(parts, func(part *catalog.Part) bool { return part.ID != r.Part && !slices.Contains(r.Copysets, part.Copyset) })
+}
+
 // pageError reports that no holder could read a page.
 type pageError struct {
 	group row.GroupID
@@ -45,9 +49,7 @@ func (s *Store) ReadLocalPage(id catalog.PartID, info catalog.PartInfo) (content
 
 func (s *Store) handleSelect(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
 	_, parts, err := s.ReadLocalPage(request.Page.ID, request.Page.Info)
-	return new(slices.DeleteFunc(parts, func(part *catalog.Part) bool {
-		return part.ID != request.Part && !slices.Contains(request.Copysets, part.Copyset)
-	})), err
+	return new(request.filterParts(parts)), err
 }
 
 func (s *Store) selectParts(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) ([]*catalog.Part, error) {

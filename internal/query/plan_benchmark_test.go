@@ -1,0 +1,66 @@
+package query
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/catalog/catalogtest"
+	"github.com/tovana/tollway/internal/row"
+)
+
+// BenchmarkHistory plans the first round of newest-first queries under the reference load, with its pages cached.
+func BenchmarkHistory(b *testing.B) {
+	const day = 24 * time.Hour
+	for _, history := range []time.Duration{day, 14 * day} {
+		fleet := catalogtest.NewFleet(2700, history)
+		for _, test := range []struct {
+			name        string
+			groups      []row.GroupID
+			age, length time.Duration
+			rowBudget   uint64
+		}{
+			{"busiest-group-1h", []row.GroupID{0}, 0, time.Hour, roundGrowth * DefaultLimit},
+			{"busiest-group-14d", []row.GroupID{0}, 0, 14 * day, roundGrowth * DefaultLimit},
+			{"busiest-group-1h-old", []row.GroupID{0}, history / 2, time.Hour, roundGrowth * DefaultLimit},
+			{"all-groups-1h", nil, 0, time.Hour, roundGrowth * DefaultLimit},
+			{"all-groups-14d", nil, 0, 14 * day, roundGrowth * DefaultLimit},
+			{"lookup-14d", nil, 0, 14 * day, maxRowBudget},
+			{"lookup-1h-old", nil, history / 2, time.Hour, maxRowBudget},
+		} {
+			b.Run(fmt.Sprintf("%dd/%s", history/day, test.name), func(b *testing.B) {
+				end := fleet.Now - int64(test.age)
+				x := newFleetExecution(fleet, Query{Groups: test.groups, Start: end - int64(test.length), End: end, Descending: true})
+				pages, _ := x.selectNearest(x.cursor.Remaining, test.rowBudget, x.visitResidentSources)
+				for _, page := range pages.sources {
+					if page.isCatalogPage() {
+						x.catalogPages.addParts(page.Part, fleet.Pages[page.Part]())
+					}
+				}
+				var planned round
+				for b.Loop() {
+					var err error
+					if planned, err = x.planRound(b.Context(), x.cursor.Remaining, test.rowBudget); err != nil {
+						b.Fatal(err)
+					}
+				}
+				b.ReportMetric(float64(len(planned.sources)), "sources")
+				b.ReportMetric(float64(x.catalogPages.pages.Len()), "pages")
+			})
+		}
+	}
+}
+
+func newFleetExecution(fleet *catalogtest.Fleet, query Query) *execution {
+	snapshot := catalog.Snapshot{LastShard: fleet.Generation.LastShard}
+	for shard := range fleet.Generation.Shards() {
+		if shard.Seal == nil {
+			snapshot.Frontiers = append(snapshot.Frontiers, row.Position{Shard: shard.ID, Offset: 1})
+		}
+	}
+	return &execution{
+		Engine: &Engine{catalogPages: newCatalogPageCache()}, generation: fleet.Generation,
+		cursor: cursor{Query: query, Snapshot: snapshot, Remaining: row.NewTimeRange(query.Start, query.End)},
+	}
+}
