@@ -70,25 +70,41 @@ func EncodePage(parts []*Part) ([]byte, PartInfo) {
 	return content, describePage(parts, xxh3.Hash(content))
 }
 
-// DecodePage returns the parts of a page, or a Corrupt error unless content is exactly the page that info describes.
-func DecodePage(content []byte, info PartInfo) ([]*Part, error) {
+// PageRecords is the content of a page whose hash is checked.
+type PageRecords []byte
+
+// OpenPage returns the records of a page, or a Corrupt error if content does not have the hash in info.
+func OpenPage(content []byte, info PartInfo) (PageRecords, error) {
 	records, hasHeader := bytes.CutPrefix(content, []byte(pageHeader))
 	if hash := xxh3.Hash(content); hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%pageRecordSize != 0 {
 		return nil, failure.Errorf(failure.Corrupt, "page has %d bytes with hash %016x, expected %d bytes of version 1 with hash %016x",
 			len(content), hash, info.FileSize, info.ContentHash)
 	}
-	values := make([]Part, len(records)/pageRecordSize)
-	parts := make([]*Part, len(values))
-	for index := range values {
-		record := (*[pageRecordSize]byte)(records[index*pageRecordSize:])
-		getWord := func(wordIndex int) uint64 { return binary.LittleEndian.Uint64(record[8*wordIndex:]) }
-		values[index] = Part{PartID{BuildID(getWord(0)), uint32(getWord(1))}, CopysetID(getWord(1) >> 32), PartInfo{
-			Summary:  row.Summary{RowCount: getWord(2), Digest: getWord(3), MinTime: int64(getWord(4)), MaxTime: int64(getWord(5))},
-			MinShard: row.ShardID(getWord(6)), MaxShard: row.ShardID(getWord(7)),
-			FileSize: int64(getWord(8)), DecodedSize: getWord(9), ContentHash: getWord(10), MetadataHash: getWord(11),
-		}}
-		parts[index] = &values[index]
+	return records, nil
+}
+
+// SelectParts decodes the parts that match.
+func (r PageRecords) SelectParts(isMatch func(PartID, CopysetID) bool) (parts []*Part) {
+	for record := range slices.Chunk(r, pageRecordSize) {
+		getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(record[8*index:]) }
+		if id, copyset := (PartID{BuildID(getWord(0)), uint32(getWord(1))}), CopysetID(getWord(1)>>32); isMatch(id, copyset) {
+			parts = append(parts, &Part{id, copyset, PartInfo{
+				Summary:  row.Summary{RowCount: getWord(2), Digest: getWord(3), MinTime: int64(getWord(4)), MaxTime: int64(getWord(5))},
+				MinShard: row.ShardID(getWord(6)), MaxShard: row.ShardID(getWord(7)),
+				FileSize: int64(getWord(8)), DecodedSize: getWord(9), ContentHash: getWord(10), MetadataHash: getWord(11),
+			}})
+		}
 	}
+	return parts
+}
+
+// DecodePage returns the parts of a page, or a Corrupt error unless content is exactly the page that info describes.
+func DecodePage(content []byte, info PartInfo) ([]*Part, error) {
+	records, err := OpenPage(content, info)
+	if err != nil {
+		return nil, err
+	}
+	parts := records.SelectParts(func(PartID, CopysetID) bool { return true })
 	if actual := describePage(parts, info.ContentHash); actual != info {
 		return nil, failure.Errorf(failure.Corrupt, "parts of a page add up to %+v, expected %+v", actual, info)
 	}

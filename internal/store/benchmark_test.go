@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -46,38 +47,41 @@ func benchmarkPasses(b *testing.B, fleet *catalogtest.Fleet) {
 	holder := rpc.NewEndpoint(network.Host("holder"), holderAddress, config.Logger)
 	defer holder.Close()
 	selectMethod.Handle(holder, func(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
-		return new(request.filterParts(fleet.Pages[request.Page.ID]())), nil
+		return new(slices.DeleteFunc(fleet.Pages[request.Page.ID](), func(part *catalog.Part) bool { return !request.isMatch(part.ID, part.Copyset) })), nil
 	})
 	check(holder.Listen())
 	for _, node := range fleet.Generation.Nodes {
 		node.PeerAddress = holderAddress
 	}
+	for _, group := range fleet.Generation.Groups {
+		group.Journals = nil
+	}
 	var err error
 	config.FS, err = vfs.NewOS(b.TempDir())
 	check(err)
-	var s *Store
-	var assigned *assignment
-	start := func() any {
+	start := func() (*Store, *assignment) {
 		config.Endpoint, config.Registerer = rpc.NewEndpoint(network.Host("node"), "node:7000", config.Logger), prometheus.NewRegistry()
-		s, err = Open(config)
+		started, err := Open(config)
 		check(err)
-		assigned, err = s.getAssignment(b.Context())
+		assigned, err := started.getAssignment(b.Context())
 		check(errors.Join(err, assigned.err, config.Endpoint.Close()))
-		return s
+		return started, assigned
 	}
-	start()
+	empty, assigned := start()
 	copies := slices.Collect(assigned.getCopies(roleMember))
 	for _, held := range copies {
-		file, err := s.FS.Create(getPartPath(held.id))
+		file, err := config.FS.Create(getPartPath(held.id))
 		check(err)
 		check(file.Close())
 	}
+	var s *Store
+	heapSize := catalogtest.MeasureHeap(func() any { s, _ = start(); return s })
+	runtime.KeepAlive(empty)
 	b.Run("start", func(b *testing.B) {
 		for b.Loop() {
 			start()
 		}
-		s, assigned = nil, nil
-		b.ReportMetric(catalogtest.MeasureHeap(start), "heap-MB")
+		b.ReportMetric(heapSize, "heap-MB")
 		b.ReportMetric(float64(len(s.files)), "files")
 	})
 	for _, pass := range []struct {

@@ -25,8 +25,8 @@ type selectRequest struct {
 	Part     catalog.PartID
 }
 
-func (r *selectRequest) filterParts(parts []*catalog.Part) []*catalog.Part {
-	return slices.DeleteFunc(parts, func(part *catalog.Part) bool { return part.ID != r.Part && !slices.Contains(r.Copysets, part.Copyset) })
+func (r *selectRequest) isMatch(id catalog.PartID, copyset catalog.CopysetID) bool {
+	return id == r.Part || slices.Contains(r.Copysets, copyset)
 }
 
 // pageError reports that no holder could read a page.
@@ -38,18 +38,18 @@ type pageError struct {
 
 func (e *pageError) Unwrap() error { return e.error }
 
-// ReadLocalPage returns the content and the parts of this node's copy of a page.
-func (s *Store) ReadLocalPage(id catalog.PartID, info catalog.PartInfo) (content []byte, parts []*catalog.Part, err error) {
+// ReadLocalPage returns the content and the records of this node's copy of a page.
+func (s *Store) ReadLocalPage(id catalog.PartID, info catalog.PartInfo) (content []byte, records catalog.PageRecords, err error) {
 	if content, err = s.readFile(id); err == nil {
-		parts, err = catalog.DecodePage(content, info)
+		records, err = catalog.OpenPage(content, info)
 		s.ReportError(id, err)
 	}
-	return content, parts, err
+	return content, records, err
 }
 
 func (s *Store) handleSelect(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
-	_, parts, err := s.ReadLocalPage(request.Page.ID, request.Page.Info)
-	return new(request.filterParts(parts)), err
+	_, records, err := s.ReadLocalPage(request.Page.ID, request.Page.Info)
+	return new(records.SelectParts(request.isMatch)), err
 }
 
 func (s *Store) selectParts(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) ([]*catalog.Part, error) {

@@ -11,17 +11,15 @@ import (
 	"github.com/tovana/tollway/internal/schedule"
 )
 
-const (
-	// Two passes are minPassInterval apart, plus passIntervalPerFile for each file, so that their share of a core
-	// does not grow with the disk.
-	minPassInterval     = 500 * time.Millisecond
-	passIntervalPerFile = 50 * time.Microsecond
-	// deletionPause spreads the file system's work, which delays the syncs of appends.
-	deletionPause = 2 * time.Millisecond
-)
+// deletionPause spreads the file system's work, which delays the syncs of appends.
+const deletionPause = 2 * time.Millisecond
 
-// repeatPaced runs a pass over the node's assignment every intervalCount pass intervals, until ctx ends.
-func (s *Store) repeatPaced(ctx context.Context, intervalCount int, pass func(context.Context, *assignment)) {
+// passInterval is the pause between two passes over the node's files. It grows with their number, so that a pass's
+// share of a core does not.
+type passInterval struct{ base, perFile time.Duration }
+
+// repeatPaced runs a pass over the node's assignment until ctx ends.
+func (s *Store) repeatPaced(ctx context.Context, interval passInterval, pass func(context.Context, *assignment)) {
 	for {
 		assigned, err := s.getAssignment(ctx)
 		if err != nil {
@@ -29,9 +27,9 @@ func (s *Store) repeatPaced(ctx context.Context, intervalCount int, pass func(co
 		}
 		pass(ctx, assigned)
 		s.mutex.Lock()
-		interval := minPassInterval + time.Duration(len(s.files))*passIntervalPerFile
+		fileCount := len(s.files)
 		s.mutex.Unlock()
-		if !schedule.Sleep(ctx, time.Duration(intervalCount)*interval) {
+		if !schedule.Sleep(ctx, interval.base+time.Duration(fileCount)*interval.perFile) {
 			return
 		}
 	}

@@ -18,8 +18,6 @@ import (
 
 const (
 	scrubInterval = 10 * time.Second
-	// directoryListingIntervals is the number of pass intervals between two listings of the part directory.
-	directoryListingIntervals = 20
 	// The background scrubber reads slowly; a verification that an operator asked for reads fast.
 	scrubBytesPerSecond  = 4 << 20
 	verifyBytesPerSecond = 512 << 20

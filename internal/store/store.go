@@ -125,10 +125,14 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.reconcileJournals(ctx) })
-	loops.Go(func() { s.repeatPaced(ctx, 1, s.deleteDeadParts) })
-	loops.Go(func() { s.repeatPaced(ctx, 1, s.restoreCopies) })
+	loops.Go(func() {
+		s.repeatPaced(ctx, passInterval{500 * time.Millisecond, 400 * time.Microsecond}, s.deleteDeadParts)
+	})
+	loops.Go(func() {
+		s.repeatPaced(ctx, passInterval{500 * time.Millisecond, 100 * time.Microsecond}, s.restoreCopies)
+	})
 	loops.Go(func() { s.scrubContinuously(ctx) })
-	loops.Go(func() { s.repeatPaced(ctx, directoryListingIntervals, s.findRemovedFiles) })
+	loops.Go(func() { s.repeatPaced(ctx, passInterval{scrubInterval, 2 * time.Millisecond}, s.findRemovedFiles) })
 	loops.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
