@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -27,21 +26,13 @@ func (b *builder) listPartsByTime(ctx context.Context, generation *catalog.Gener
 	return parts, err
 }
 
-// mergeParts adds the blocks of all parts in order of time. The output parts then overlap little, even if every
-// input spans the same days.
+// mergeParts adds the rows of entries in order of time.
 func (b *builder) mergeParts(ctx context.Context, s *slice, generation *catalog.Generation, entries []*catalog.Part) error {
 	parts, err := b.listPartsByTime(ctx, generation, entries)
 	if err != nil {
 		return err
 	}
-	var blocks []segment.BlockView
-	addBlocksThrough := func(maxTime int64) (err error) {
-		slices.SortStableFunc(blocks, func(a, b segment.BlockView) int { return cmp.Compare(a.MinTime, b.MinTime) })
-		for err == nil && len(blocks) > 0 && blocks[0].MinTime <= maxTime {
-			err, blocks = s.AddPart(blocks[0].Part), blocks[1:]
-		}
-		return err
-	}
+	merger := segment.Merger{Builder: s.Builder}
 	for _, part := range parts {
 		content, err := b.Store.ReadPart(ctx, generation, part)
 		if content == nil {
@@ -52,12 +43,11 @@ func (b *builder) mergeParts(ctx context.Context, s *slice, generation *catalog.
 			if err != nil {
 				return err
 			}
-			blocks = append(blocks, opened.SplitBlocks()...)
-			return addBlocksThrough(part.Info.Summary.MinTime)
+			return merger.AddPart(opened)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return s.compute(ctx, func() error { return addBlocksThrough(math.MaxInt64) })
+	return s.compute(ctx, merger.Flush)
 }

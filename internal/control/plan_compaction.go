@@ -15,8 +15,9 @@ const (
 	maxLevel        = 3
 	// smallPartSize is the decoded size below which compaction rewrites a part even if its rows are on time.
 	smallPartSize = 8 << 20
-	// maxCompactionSize is the decoded size at which a compaction takes no further input.
-	maxCompactionSize = 1 << 30
+	// maxCompactionSize is the decoded size at which a compaction takes no further input. The outputs of two
+	// compactions overlap where they meet, so a smaller size leaves more overlap; see journal/catalog-pages.md.
+	maxCompactionSize = 4 << 30
 )
 
 // timeClass is the position of a part's rows relative to the windows of its Segment.
