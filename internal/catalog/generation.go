@@ -143,7 +143,7 @@ type Segment struct {
 	// MergedAfter is the last build before the latest merge. Compaction rewrites no part of a later build.
 	MergedAfter BuildID
 	// Parts holds parts and pages.
-	Parts []*Part
+	Parts PartList
 	// Summary, MinShard and MaxShard cover all of Parts.
 	Summary            row.Summary
 	MinShard, MaxShard row.ShardID

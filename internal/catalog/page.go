@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -15,8 +14,7 @@ const (
 	// MaxPageParts bounds the parts of one page, and so its size.
 	MaxPageParts = 4096
 	// pageHeader is the magic and the format version.
-	pageHeader     = "TWCP\x01\x00\x00\x00"
-	pageRecordSize = 12 * 8
+	pageHeader = "TWCP\x01\x00\x00\x00"
 )
 
 // PageInfo describes the parts that a page lists. A page is a file that takes the position of these parts in their
@@ -50,22 +48,15 @@ func (p *Part) MayList(id PartID) bool {
 // describePage returns the info of the page that replaces entries, which can be parts and pages.
 func describePage(entries []*Part, contentHash uint64) PartInfo {
 	info := sumParts(entries)
-	info.FileSize, info.ContentHash = int64(len(pageHeader)+info.Page.PartCount*pageRecordSize), contentHash
+	info.FileSize, info.ContentHash = int64(len(pageHeader)+info.Page.PartCount*recordSize), contentHash
 	return info
 }
 
 // EncodePage returns the page that lists parts. There must be at least one, and none can be a page.
 func EncodePage(parts []*Part) ([]byte, PartInfo) {
-	content := append(make([]byte, 0, len(pageHeader)+len(parts)*pageRecordSize), pageHeader...)
+	content := append(make([]byte, 0, len(pageHeader)+len(parts)*recordSize), pageHeader...)
 	for _, part := range parts {
-		info, summary := &part.Info, &part.Info.Summary
-		for _, word := range [...]uint64{
-			uint64(part.ID.Build), uint64(part.ID.Index) | uint64(part.Copyset)<<32,
-			summary.RowCount, summary.Digest, uint64(summary.MinTime), uint64(summary.MaxTime),
-			uint64(info.MinShard), uint64(info.MaxShard), uint64(info.FileSize), info.DecodedSize, info.ContentHash, info.MetadataHash,
-		} {
-			content = binary.LittleEndian.AppendUint64(content, word)
-		}
+		content = appendRecord(content, part)
 	}
 	return content, describePage(parts, xxh3.Hash(content))
 }
@@ -76,7 +67,7 @@ type PageRecords []byte
 // OpenPage returns the records of a page, or a Corrupt error if content does not have the hash in info.
 func OpenPage(content []byte, info PartInfo) (PageRecords, error) {
 	records, hasHeader := bytes.CutPrefix(content, []byte(pageHeader))
-	if hash := xxh3.Hash(content); hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%pageRecordSize != 0 {
+	if hash := xxh3.Hash(content); hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%recordSize != 0 {
 		return nil, failure.Errorf(failure.Corrupt, "page has %d bytes with hash %016x, expected %d bytes of version 1 with hash %016x",
 			len(content), hash, info.FileSize, info.ContentHash)
 	}
@@ -85,14 +76,9 @@ func OpenPage(content []byte, info PartInfo) (PageRecords, error) {
 
 // SelectParts decodes the parts that match.
 func (r PageRecords) SelectParts(isMatch func(PartID, CopysetID) bool) (parts []*Part) {
-	for record := range slices.Chunk(r, pageRecordSize) {
-		getWord := func(index int) uint64 { return binary.LittleEndian.Uint64(record[8*index:]) }
-		if id, copyset := (PartID{BuildID(getWord(0)), uint32(getWord(1))}), CopysetID(getWord(1)>>32); isMatch(id, copyset) {
-			parts = append(parts, &Part{id, copyset, PartInfo{
-				Summary:  row.Summary{RowCount: getWord(2), Digest: getWord(3), MinTime: int64(getWord(4)), MaxTime: int64(getWord(5))},
-				MinShard: row.ShardID(getWord(6)), MaxShard: row.ShardID(getWord(7)),
-				FileSize: int64(getWord(8)), DecodedSize: getWord(9), ContentHash: getWord(10), MetadataHash: getWord(11),
-			}})
+	for encoded := range slices.Chunk(record(r), recordSize) {
+		if isMatch(encoded.getID(), encoded.getCopyset()) {
+			parts = append(parts, encoded.decodePart())
 		}
 	}
 	return parts

@@ -52,6 +52,19 @@ func TestDecodePageReturnsThePartsOrCorrupt(t *testing.T) {
 	expectCorrupt(content, info)
 }
 
+func TestPartListRoundTripsPartsAndPages(t *testing.T) {
+	_, parts := newPagingGeneration(t)
+	_, info := EncodePage(parts)
+	expected, actual := PartList{parts[0], {PartID{Build: 2}, 1, info}, parts[1]}, PartList{}
+	encoded, _ := expected.MarshalBinary()
+	if err := actual.UnmarshalBinary(encoded); err != nil || !cmp.Equal(expected, actual) {
+		t.Errorf("UnmarshalBinary: %v %s", err, cmp.Diff(expected, actual))
+	}
+	if actual.UnmarshalBinary(encoded[:len(encoded)-1]) == nil {
+		t.Error("UnmarshalBinary accepted a truncated list")
+	}
+}
+
 func TestPageMustDescribeItsInputs(t *testing.T) {
 	generation, parts := newPagingGeneration(t)
 	for name, change := range map[string]func(*PartInfo){
@@ -77,7 +90,7 @@ func TestExpandPageUndoesPagingAndNeitherRetiresAPart(t *testing.T) {
 	if actual := paged.Groups[0].Segments[0].Parts; len(actual) != 1 || !actual[0].MayList(parts[1].ID) || actual[0].MayList(pageID) {
 		t.Errorf("the Segment has %s, expected one page", encodeJSON(t, actual))
 	}
-	if _, err := Apply(paged, Edit{ExpandPage: &ExpandPage{Page: pageID, Content: content[:len(content)-pageRecordSize]}}); failure.GetCode(err) != failure.Conflict {
+	if _, err := Apply(paged, Edit{ExpandPage: &ExpandPage{Page: pageID, Content: content[:len(content)-recordSize]}}); failure.GetCode(err) != failure.Conflict {
 		t.Errorf("truncated content: error is %v, expected a conflict", err)
 	}
 	expanded := mustApply(t, paged, Edit{ExpandPage: &ExpandPage{Page: pageID, Content: content}})

@@ -11,8 +11,12 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// maxEnteringSources bounds the sources that one round opens, and so a page's memory, whatever the range.
-const maxEnteringSources = 1024
+// The sources that one round opens, and so a page's memory, are bounded whatever the range. The bound grows with a
+// large cluster, where a wide round costs one call to every node.
+const (
+	minSourceLimit     = 1024
+	sourceLimitPerNode = 16
+)
 
 // source is a part, a catalog page or a shard prefix that can hold rows of the snapshot.
 type source struct {
@@ -98,13 +102,14 @@ func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, visitAl
 	planned := round{keys: remaining}
 	var entering []*source
 	horizon, keptCount := int64(math.MaxInt64), 0
+	sourceLimit := max(minSourceLimit, sourceLimitPerNode*len(x.generation.Nodes))
 	keepNearest := func() {
 		slices.SortFunc(entering, func(a, b *source) int {
 			return cmp.Compare(getEntry(a.minTime, a.maxTime), getEntry(b.minTime, b.maxTime))
 		})
 		fileCount, rowCount := 0, uint64(0)
 		for index, next := range entering {
-			if fileCount, rowCount = fileCount+next.getFileCount(), rowCount+next.rowCount; fileCount > maxEnteringSources || rowCount > rowBudget {
+			if fileCount, rowCount = fileCount+next.getFileCount(), rowCount+next.rowCount; fileCount > sourceLimit || rowCount > rowBudget {
 				entering, horizon = entering[:index], getEntry(next.minTime, next.maxTime)
 				break
 			}
