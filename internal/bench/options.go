@@ -90,10 +90,10 @@ type Options struct {
 	BeforePhase func(Phase) `kong:"-"`
 }
 
-// NewOptions returns the default options for a cluster at addresses.
+// NewOptions returns the default options for a cluster at addresses. It takes no credentials from the environment.
 func NewOptions(addresses ...string) Options {
 	var options Options
-	if err := kong.ApplyDefaults(&options); err != nil {
+	if err := kong.ApplyDefaults(&options, kong.IgnoreFields(`\.(CA|Token|TokenFile)$`)); err != nil {
 		panic(fmt.Sprintf("invalid tag in bench.Options: %v", err))
 	}
 	options.Addresses = addresses

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -20,11 +21,11 @@ type upCommand struct {
 	BasePort         *int           `placeholder:"7400" help:"Node i listens on BASE+10*(i-1) for HTTP, +1 for gRPC and +2 for peers."`
 	Host             string         `placeholder:"127.0.0.1" help:"Name or IP address at which clients and other nodes reach this machine."`
 	BindHost         string         `name:"bind" placeholder:"HOST" help:"Host on which the nodes listen, such as 0.0.0.0. Default: --host."`
-	Seeds            []string       `xor:"seeds" placeholder:"ADDRESS" help:"Peer addresses of the initial voters of a fleet, the same on every machine. Default: a cluster on this machine alone."`
+	Seeds            []string       `placeholder:"ADDRESS" help:"Peer addresses of the initial voters of a fleet, the same on every machine. Default: a cluster on this machine alone."`
 	FailureDomain    string         `placeholder:"NAME" help:"Failure domain of all these nodes. Default: with --seeds the host name, else one per node."`
-	IsSecure         bool           `name:"secure" xor:"seeds,security" help:"Create or renew certificates and tokens in DIR/secrets, and use them."`
-	SecretsDirectory string         `name:"secrets-dir" xor:"security" type:"path" placeholder:"DIR" help:"Use these certificates and tokens, from the secrets command."`
-	IsInsecure       bool           `name:"insecure" xor:"security" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
+	IsSecure         bool           `name:"secure" help:"Create or renew certificates and tokens in DIR/secrets, and use them."`
+	SecretsDirectory string         `name:"secrets-dir" type:"path" placeholder:"DIR" help:"Use these certificates and tokens, from the secrets command."`
+	IsInsecure       bool           `name:"insecure" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
 	GroupCount       *int           `name:"groups" placeholder:"24" help:"Number of groups; fixed when the cluster is created."`
 	SealInterval     *time.Duration `placeholder:"20s" help:"Time for which a journal is active."`
 	Retention        *time.Duration `placeholder:"336h" help:"Age at which rows are deleted."`
@@ -42,6 +43,8 @@ func (c *upCommand) Validate() error {
 		return fmt.Errorf("--nodes is %d; expected at least 1", *c.NodeCount)
 	case c.BasePort != nil && *c.BasePort < 1:
 		return fmt.Errorf("--base-port is %d; expected at least 1", *c.BasePort)
+	case c.IsSecure && (len(c.Seeds) > 0 || c.SecretsDirectory != "" || c.IsInsecure):
+		return errors.New("--secure creates a CA for this machine alone, so it excludes --seeds, --secrets-dir and --insecure")
 	}
 	return nil
 }
@@ -82,7 +85,8 @@ func (c *upCommand) Run(ctx context.Context, streams Streams) error {
 		fmt.Fprintf(streams.Stdout, "Clients need the CA and a token (write.token, read.token or admin.token):\n  export TOLLWAY_CA_FILE=%q TOLLWAY_TOKEN_FILE=%q\n",
 			filepath.Join(directory, security.CAFile), security.RoleAdmin.GetTokenPath(directory))
 	}
-	fmt.Fprintf(streams.Stdout, "Ready. The nodes are listed in %s. Press Ctrl-C to stop them.\n", filepath.Join(c.DataDirectory, "cluster.json"))
+	fmt.Fprintf(streams.Stdout, "Ready. The web UI is at %s. The nodes are listed in %s. Press Ctrl-C to stop them.\n",
+		cluster.Nodes[0].HTTP, filepath.Join(c.DataDirectory, "cluster.json"))
 	for {
 		select {
 		case err := <-exits:

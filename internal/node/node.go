@@ -53,7 +53,7 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 	}
 	n := &node{Config: config, Environment: environment, registry: prometheus.NewRegistry()}
 	if n.Secrets != nil {
-		n.PeerNetwork = rpc.TLS{Config: n.Secrets.NewPeerConfig(), Network: n.PeerNetwork}
+		n.PeerNetwork = rpc.TLS{Config: n.Secrets.NewPeerConfig(n.Logger), Network: n.PeerNetwork}
 		n.registerExpiryMetric()
 		watchCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -101,7 +101,7 @@ func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
 	if n.ID != 0 && stored.NodeID != 0 && n.ID != stored.NodeID {
 		return self, fmt.Errorf("data directory belongs to node %d, but node-id is %d", stored.NodeID, n.ID)
 	}
-	n.Logger.Info("waiting for the catalog", "seeds", n.Seeds)
+	n.Logger.Info("waiting for the catalog", "seeds", n.Seeds, "tls", n.Secrets != nil)
 	generation, err := n.member.WaitForNumber(ctx, 1)
 	if err != nil {
 		return self, err

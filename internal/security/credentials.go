@@ -3,13 +3,24 @@ package security
 import (
 	"cmp"
 	"crypto/x509"
+	"slices"
+
+	"github.com/alecthomas/kong"
 )
 
 // Credentials are the flags with which a command calls a secured cluster. The files are read when flags are parsed.
 type Credentials struct {
 	CA        Authorities `name:"ca-file" env:"TOLLWAY_CA_FILE" placeholder:"FILE" help:"PEM file of the CA that signs the nodes' certificates. Default: the system's CAs."`
 	TokenFile tokenFile   `env:"TOLLWAY_TOKEN_FILE" placeholder:"FILE" help:"File whose first line is the token."`
-	Token     string      `env:"TOLLWAY_TOKEN" help:"Token, unless --token-file is set. Other users of this machine can see a flag, but not the variable."`
+	Token     string      `env:"TOLLWAY_TOKEN" help:"The token itself. Other users of this machine can see a flag, but not the variable."`
+}
+
+// AfterApply is a hook of kong. It lets --token override the file that the environment names.
+func (c *Credentials) AfterApply(ctx *kong.Context) error {
+	if slices.ContainsFunc(ctx.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "token" }) {
+		c.TokenFile = ""
+	}
+	return nil
 }
 
 // GetToken returns the token, or "" if there is none.

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tovana/tollway/internal/schedule"
 )
 
@@ -25,8 +27,9 @@ const (
 	serverKeyPair = "server"
 	peerKeyPair   = "peer"
 	// peerName is the DNS name in every peer certificate. Nodes trust each other equally, so it names the role.
-	peerName       = "tollway-peer"
-	reloadInterval = 5 * time.Second
+	peerName        = "tollway-peer"
+	reloadInterval  = 5 * time.Second
+	warningInterval = 10 * time.Second
 )
 
 // Secrets holds the last valid content of a secrets directory.
@@ -115,7 +118,8 @@ func (s *Secrets) NewServerConfig(protocol string) *tls.Config {
 }
 
 // NewPeerConfig returns the configuration of both ends of a connection between nodes.
-func (s *Secrets) NewPeerConfig() *tls.Config {
+func (s *Secrets) NewPeerConfig(logger *slog.Logger) *tls.Config {
+	warnings := rate.Sometimes{Interval: warningInterval}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: peerName, SessionTicketsDisabled: true,
 		// Peers read whole frames, so small first records would only cost system calls.
@@ -124,7 +128,13 @@ func (s *Secrets) NewPeerConfig() *tls.Config {
 		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.current.Load().peer, nil },
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection replaces the built-in check, whose CAs cannot be reloaded.
-		VerifyConnection:            func(state tls.ConnectionState) error { return s.current.Load().verifyPeer(state.PeerCertificates) },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			err := s.current.Load().verifyPeer(state.PeerCertificates)
+			if err != nil {
+				warnings.Do(func() { logger.Warn("refused the certificate of a peer", "error", err) })
+			}
+			return err
+		},
 	}
 }
 

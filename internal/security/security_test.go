@@ -20,6 +20,8 @@ import (
 
 const extraToken = "0123456789abcdef"
 
+var logger = slog.New(slog.DiscardHandler)
+
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -73,7 +75,7 @@ func runHandshake(t *testing.T, client, server *tls.Config) error {
 
 func TestOnlyPeerCertificatesMakePeers(t *testing.T) {
 	secrets := newSecrets(t, peerName) // Even with this name, the server certificate must be refused.
-	requireSuccess(t, runHandshake(t, secrets.NewPeerConfig(), secrets.NewPeerConfig()))
+	requireSuccess(t, runHandshake(t, secrets.NewPeerConfig(logger), secrets.NewPeerConfig(logger)))
 	authority, err := loadOrCreateAuthority(secrets.directory)
 	requireSuccess(t, err)
 	issueKeyPair := func(name string, validity time.Duration, usages ...x509.ExtKeyUsage) tls.Certificate {
@@ -96,11 +98,11 @@ func TestOnlyPeerCertificatesMakePeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			other := &tls.Config{Certificates: []tls.Certificate{test.pair}, InsecureSkipVerify: true}
-			checkError(t, runHandshake(t, other, secrets.NewPeerConfig()), test.expected)
-			checkError(t, runHandshake(t, secrets.NewPeerConfig(), other), test.expected)
+			checkError(t, runHandshake(t, other, secrets.NewPeerConfig(logger)), test.expected)
+			checkError(t, runHandshake(t, secrets.NewPeerConfig(logger), other), test.expected)
 		})
 	}
-	checkError(t, runHandshake(t, &tls.Config{InsecureSkipVerify: true}, secrets.NewPeerConfig()), "didn't provide a certificate")
+	checkError(t, runHandshake(t, &tls.Config{InsecureSkipVerify: true}, secrets.NewPeerConfig(logger)), "didn't provide a certificate")
 }
 
 func TestRenewalChangesCertificatesAndKeepsCAAndTokens(t *testing.T) {
@@ -128,7 +130,7 @@ func TestRenewalChangesCertificatesAndKeepsCAAndTokens(t *testing.T) {
 
 func TestCARotation(t *testing.T) {
 	first, second := newSecrets(t), newSecrets(t)
-	firstConfig, secondConfig := first.NewPeerConfig(), second.NewPeerConfig()
+	firstConfig, secondConfig := first.NewPeerConfig(logger), second.NewPeerConfig(logger)
 	bundle := first.readFile(t, CAFile) + second.readFile(t, CAFile)
 	first.writeFile(t, CAFile, bundle)
 	second.writeFile(t, CAFile, bundle)
@@ -185,7 +187,7 @@ func TestInvalidFileKeepsPreviousSecrets(t *testing.T) {
 func TestWatchRevokesToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		secrets := newSecrets(t)
-		go secrets.Watch(t.Context(), slog.Default())
+		go secrets.Watch(t.Context(), logger)
 		revoked := secrets.readFile(t, "write.token")
 		secrets.writeFile(t, "write.token", extraToken)
 		time.Sleep(reloadInterval + time.Second)
