@@ -44,5 +44,7 @@ are then one mechanism. Filters and zooms keep the token, so a click on a count 
 - A plot that joins all points drew a straight line across an interval without data. A line now breaks where points are
   over three times their median distance apart.
 - Tick labels were dropped beyond 95% of the axis, but were still cut off in a narrow pane. They now wrap out of view.
+- The details of a row with 20,000 attributes took 12.7 s to lay out, and those of a body with 330,000 lines 3.9 s. The
+  pane now bounds both.
 - The coverage view cannot use the catalog's list of sources: that is the current generation, not the one that served
   the answer. It uses each page's `coverage`, so it shows only the range that has been paged.

@@ -97,6 +97,13 @@ func TestRowsStayExactAndStayText(t *testing.T) {
 	}
 }
 
+func TestDetailsBoundALargeRowAndEscapeControls(t *testing.T) {
+	_, b := openRows(t, formatRow(0, `"body":%q,"attributes":{"text":"a\u202eb\u001b"%s}`, strings.Repeat("x", 65_540), strings.Repeat(`,"key":1`, 500)))
+	b.clickElement(".row")
+	b.waitForTexts("#details .warning-text", "Copy JSON has 4 more characters.", "Copy JSON has 1 more field.")
+	b.waitForTexts("#details dl:nth-of-type(2) .detail:first-child dd > span:first-child", `a\u202eb\u001b`)
+}
+
 func TestScrollShowsEveryRowOnceWithBoundedElements(t *testing.T) {
 	// The rows exceed what a Pager holds, so it also drops the earliest ones.
 	const rowCount = 4000

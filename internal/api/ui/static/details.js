@@ -2,6 +2,7 @@
 
 import { copyText, createElement, getElement, setChildren } from "./dom.js";
 import { createFilterButtons } from "./filter-buttons.js";
+import { escapeControls, formatCount } from "./format.js";
 import { decodeText, indentJSON } from "./json.js";
 import { getOperand } from "./row.js";
 import { formatViewLink } from "./state.js";
@@ -10,10 +11,18 @@ import { MILLISECOND, formatFullTime } from "./time.js";
 const SECTION_TITLES = { "": "Row", attributes: "Attributes", resource: "Resource" };
 // The context of a row is the rows that agree with it in these resource attributes.
 const CONTEXT_KEYS = ["service.name", "service.instance.id", "host.name", "k8s.pod.name", "container.id"];
+// The layout of a 1 MiB row without these limits blocks the page for seconds.
+const MAX_FIELD_COUNT = 500;
+const MAX_VALUE_LENGTH = 65_536;
 
 const pane = getElement("details");
 
-const formatValue = (json) => (json[0] === '"' ? decodeText(json) : indentJSON(json));
+const createOmission = (count, noun) => count > 0 && createElement("p.warning-text", {}, `Copy JSON has ${formatCount(count, `more ${noun}`)}.`);
+
+function formatValue(json) {
+  const text = json[0] === '"' ? decodeText(json) : indentJSON(json);
+  return [escapeControls(text.slice(0, MAX_VALUE_LENGTH)), createOmission(text.length - MAX_VALUE_LENGTH, "character")];
+}
 
 function getContextQuery(row) {
   const fields = row.fields.filter(({ section, key, json }) => section === "resource" && CONTEXT_KEYS.includes(key) && getOperand(json));
@@ -32,7 +41,7 @@ function createActions(row) {
 
 function createField({ key, json, name }) {
   return createElement("div.detail", {},
-    createElement("dt", {}, key),
+    createElement("dt", {}, escapeControls(key)),
     createElement(`dd.${json[0] === '"' ? "" : "token-value"}`, {}, createElement("span", {}, formatValue(json)), name && createFilterButtons(name, json)));
 }
 
@@ -57,6 +66,9 @@ export function showDetails(row) {
       const fields = row.fields.filter((field) => field.section === section && (section || !(field.key === "time" || (field.key === "body" && field.json === body))));
       // The fields that a query can use come first.
       fields.sort((a, b) => Boolean(b.name) - Boolean(a.name));
-      return fields.length > 0 && [createElement("h3", {}, title), createElement("dl", {}, fields.map(createField))];
+      return fields.length > 0 && [
+        createElement("h3", {}, title), createElement("dl", {}, fields.slice(0, MAX_FIELD_COUNT).map(createField)),
+        createOmission(fields.length - MAX_FIELD_COUNT, "field"),
+      ];
     }));
 }

@@ -1,4 +1,4 @@
-// Numbers for display.
+// Numbers and text for display.
 
 const integerFormat = new Intl.NumberFormat("en");
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -15,4 +15,9 @@ export function formatCompact(value) {
 export function formatBytes(bytes) {
   const exponent = Math.min(5, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
   return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
+}
+
+/** Escapes the characters that are invisible or that reorder the text after them. Tabs and line breaks stay. */
+export function escapeControls(text) {
+  return text.replace(/[\0-\x08\x0b\x0c\x0e-\x1f\u202a-\u202e\u2066-\u2069]/g, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }

@@ -2,6 +2,7 @@
 
 import { showDetails } from "./details.js";
 import { createElement } from "./dom.js";
+import { escapeControls } from "./format.js";
 import { decodeText } from "./json.js";
 import { getHighlightPattern } from "./query-text.js";
 import { Row } from "./row.js";
@@ -10,10 +11,7 @@ import { VirtualList } from "./virtual-list.js";
 
 const MAX_LINE_LENGTH = 400;
 
-/** Shortens text to one line. Control characters become their Unicode pictures. */
-function toLine(text) {
-  return text.slice(0, MAX_LINE_LENGTH).replace(/[\0-\x1f]/g, (character) => (character === "\n" ? " ↵ " : String.fromCharCode(0x2400 + character.charCodeAt(0))));
-}
+const formatLine = (text) => escapeControls(text.slice(0, MAX_LINE_LENGTH)).replace(/\r\n?|\n/g, " ↵ ").replaceAll("\t", " ");
 
 function getSummary(row) {
   const measurement = row.getJSON("duration_ns") ? formatDuration(row.duration) : row.getText("value");
@@ -21,15 +19,15 @@ function getSummary(row) {
 }
 
 function createLine(row, highlightPattern) {
-  const summary = toLine(getSummary(row)), time = formatFullTime(row.time);
+  const summary = formatLine(getSummary(row)), time = formatFullTime(row.time);
   const attributes = row.fields.filter((field) => field.section === "attributes").map(({ key, json }) => `${key}=${decodeText(json)}`);
   return createElement(`div.row.level-${row.level}`, {},
     createElement("time", { title: time }, time.slice(5, 23)),
-    createElement("span.row-level", {}, toLine(row.getText("severity") ?? row.getText("signal"))),
-    createElement("span.row-service", { title: row.service }, toLine(row.service)),
+    createElement("span.row-level", {}, formatLine(row.getText("severity") || row.getText("signal"))),
+    createElement("span.row-service", { title: row.service }, formatLine(row.service)),
     createElement("span.row-summary", {},
       createElement("bdi", {}, highlightPattern ? summary.split(highlightPattern).map((part, index) => (index % 2 ? createElement("mark", {}, part) : part)) : summary),
-      createElement("bdi.muted", {}, `  ${toLine(attributes.join(" "))}`)));
+      createElement("bdi.muted", {}, `  ${formatLine(attributes.join(" "))}`)));
 }
 
 /** Returns a list whose items are rows as JSON text. It highlights the words of query. */

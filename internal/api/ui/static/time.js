@@ -34,7 +34,7 @@ export function parseTime(text) {
 export const parseRange = ({ start, end }) => ({ start: parseTime(start), end: parseTime(end) });
 
 export function parseDuration(text) {
-  const [, count, unit] = /^(\d+)([dhms])$/.exec(text) ?? [];
+  const [, count, unit] = /^(\d{1,5})([dhms])$/.exec(text) ?? [];
   if (!unit) throw new Error(`duration is ${JSON.stringify(text)}, expected a form such as 15m, 6h or 7d`);
   return BigInt(count) * UNITS[unit];
 }

@@ -41,7 +41,7 @@ function createLine(node, range, colorClass) {
   const { row } = node, label = (row.getText("name") ?? row.getText("body") ?? "").slice(0, 200);
   return createElement(`div.trace-row.level-${row.level}`, {},
     createElement("span.trace-label", { style: { paddingLeft: `${10 + 14 * Math.min(node.depth, MAX_INDENT_DEPTH)}px` }, title: label },
-      row.isSpan ? createElement(`b.${colorClass}`, {}, row.service) : createElement("span.row-level", {}, row.getText("severity") ?? row.getText("signal")),
+      row.isSpan ? createElement(`b.${colorClass}`, {}, row.service) : createElement("span.row-level", {}, row.getText("severity") || row.getText("signal")),
       createElement("bdi", {}, label),
       row.isSpan && row.level === "error" && createElement("span.error-text", {}, "error"),
       node.isOrphan && createElement("span.warning-text", {}, "parent not found")),
@@ -76,6 +76,7 @@ export async function showTraceView(container, { request }, state, signal) {
     createElement("div.trace-heading", {},
       createTimeAxis({ start: 0n, end: range.end - range.start }, (offset) => (offset ? formatDuration(offset) : "0"))),
     list.element);
+  if (pager.hasEnded && nodes.length === 0) list.element.dataset.emptyText = "No row has this trace ID.";
   list.setItems(nodes);
   list.element.focus();
 }
