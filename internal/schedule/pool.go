@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,12 +28,9 @@ const (
 	maxRuntimeDelay = 200 * time.Millisecond
 	// overloadLag is how far past its deadline the first waiting task is in an overloaded pool.
 	overloadLag = 20 * time.Millisecond
-	// longRuntime is the run time after which a query is a long scan.
-	longRuntime = 20 * time.Millisecond
-	// If other threads took the core for over half the run time of a slice, the pool's long scans pause for
-	// pauseFactor times the excess, up to maxPause.
-	pauseFactor = 8
-	maxPause    = 20 * time.Millisecond
+	// longRuntime is the run time after which a query is a long scan, and starvedRuntime that after which it can be starved.
+	longRuntime    = 2 * time.Millisecond
+	starvedRuntime = 20 * time.Millisecond
 )
 
 // Pool bounds the number of tasks that compute at once. Intake takes no slot, and the Go runtime has at least one
@@ -48,6 +46,8 @@ type Pool struct {
 	// pauseCount is the number of current pauses. Long scans get a slot only if it is 0.
 	pauseCount  int
 	yieldThread func()
+	// yieldNanoseconds is the moving average of the time that yieldThread takes.
+	yieldNanoseconds atomic.Int64
 }
 
 // Task holds a slot of a Pool. One goroutine uses it.
@@ -94,10 +94,8 @@ func (t *Task) Finish() { t.pool.grantSlots(1) }
 
 // Yield lets appends run, and a more urgent task too if this one has used its time slice.
 func (t *Task) Yield() {
-	yieldStart := time.Now()
-	t.pool.yieldThread()
+	t.yieldedTime += t.pool.yieldCore()
 	now := time.Now()
-	t.yieldedTime += now.Sub(yieldStart)
 	elapsed := now.Sub(t.sliceStart)
 	if elapsed < timeSlice {
 		return
@@ -114,9 +112,11 @@ func (t *Task) Yield() {
 	t.startSlice(now)
 }
 
-// IsStarved reports whether the task is a long scan that has waited, for a slot or for the machine, at least twice as
-// long as it has run.
-func (t *Task) IsStarved() bool { return t.isLongScan() && t.waitTime >= 2*t.runtime }
+// IsStarved reports whether the task is a query that has run for over starvedRuntime, and has waited at least twice as
+// long for a slot or for the machine.
+func (t *Task) IsStarved() bool {
+	return t.isLongScan() && t.runtime > starvedRuntime && t.waitTime >= 2*t.runtime
+}
 
 func (t *Task) isLongScan() bool { return t.class != Build && t.runtime > longRuntime }
 
@@ -153,18 +153,6 @@ func (t *Task) enqueue() {
 		return -1
 	})
 	pool.waiting = slices.Insert(pool.waiting, index, t)
-}
-
-func (p *Pool) pauseLongScans(duration time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.pauseCount++
-	time.AfterFunc(duration, func() {
-		p.mutex.Lock()
-		p.pauseCount--
-		p.mutex.Unlock()
-		p.grantSlots(0)
-	})
 }
 
 func (p *Pool) grantSlots(releasedSlots int) {

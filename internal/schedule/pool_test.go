@@ -170,3 +170,22 @@ func TestShortQueryRunsDuringAPause(t *testing.T) {
 		}
 	})
 }
+
+func TestMachineIsOverloadedOnlyWhileYieldsStaySlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1)
+		for _, phase := range []struct {
+			yieldedTime time.Duration
+			yieldCount  int
+			expected    bool
+		}{{time.Second, 3, false}, {time.Second, 10, true}, {overloadedYieldTime / 2, 30, false}} {
+			pool.yieldThread = func() { time.Sleep(phase.yieldedTime) }
+			for range phase.yieldCount {
+				pool.yieldCore()
+			}
+			if actual := pool.IsMachineOverloaded(); actual != phase.expected {
+				t.Errorf("IsMachineOverloaded is %v after %+v", actual, phase)
+			}
+		}
+	})
+}
