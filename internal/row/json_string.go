@@ -77,8 +77,8 @@ func appendStringJSON(dst, text []byte) []byte {
 func FinishStringJSON(dst []byte, start int) []byte {
 	end := len(dst)
 	if start += countPlainBytes(dst[start:]); start < end {
-		escaped := appendEscapedText(dst, dst[start:])
-		dst = append(escaped[:start], escaped[end:]...)
+		dst = appendEscapedText(dst, dst[start:])
+		dst = append(dst[:start], dst[end:]...)
 	}
 	return append(dst, '"')
 }

@@ -10,7 +10,19 @@ import (
 const (
 	firstWindowRows = 16
 	windowGrowth    = 4
+	// A scan that has already filtered many rows starts each source with a window of 1/scannedRowsDivisor as many.
+	scannedRowsDivisor = 16
+	// A journal's batches decode to about 1/journalReadFactor of the memory of as many bytes of a part.
+	journalReadFactor = 4
 )
+
+// allRowIndexes has each index at that index. It is constant.
+var allRowIndexes = func() (indexes [maxBlockRows]uint16) {
+	for index := range indexes {
+		indexes[index] = uint16(index)
+	}
+	return indexes
+}()
 
 // cursor iterates over the matches of one part, or of one run of a journal, in scan order.
 type cursor struct {
@@ -40,6 +52,10 @@ type partScan struct {
 	window       []uint16
 	// matches holds the last window's remaining matches, in scan order.
 	matches []uint16
+}
+
+func newPartScan(s *scanner) *partScan {
+	return &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))}
 }
 
 // indexRange is the half-open interval [start, end).
@@ -91,24 +107,30 @@ func (c *cursor) advance(s *scanner) (err error) {
 	if err != nil {
 		return err
 	}
-	bytesRead := &c.reader.bytesRead
 	if c.journal != nil {
-		bytesRead = &c.journal.loader.bytesRead
+		s.stats.BytesRead, c.journal.loader.bytesRead = s.stats.BytesRead+c.journal.loader.bytesRead, 0
+	} else {
+		s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
 	}
-	s.stats.BytesRead, *bytesRead = s.stats.BytesRead+*bytesRead, 0
-	c.updateBound(s)
+	if !c.isExhausted {
+		c.updateBound(s)
+	}
 	return nil
 }
 
 // openRun consults the filters first, so that a run that they rule out is not sorted.
-func (c *cursor) openRun(s *scanner) (err error) {
-	c.partScan = &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: firstWindowRows}
-	s.pacer.AddWork(500)
+func (c *cursor) openRun(s *scanner) error {
+	loader := c.journal.loader
+	loader.isTransient = !loader.index.cache.admitsScan(s.stats.BytesRead / journalReadFactor)
+	s.pacer.AddWork(300)
 	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
-	if c.zones, err = c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime); err != nil || c.zones == 0 {
+	zones, err := c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime)
+	if c.isExhausted = zones == 0; err != nil || c.isExhausted {
 		s.stats.BlocksSkipped++
 		return err
 	}
+	c.partScan = newPartScan(s)
+	c.zones = zones
 	if err := c.journal.open(&c.reader); err != nil {
 		return err
 	}
@@ -118,12 +140,8 @@ func (c *cursor) openRun(s *scanner) (err error) {
 }
 
 func (c *cursor) openPart(s *scanner) (err error) {
-	c.partScan = &partScan{
-		reader:     partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer},
-		evaluator:  evaluator{expression: s.Filter},
-		candidates: make([]bool, len(c.part.blocks)),
-		windowRows: firstWindowRows,
-	}
+	c.partScan = newPartScan(s)
+	c.reader, c.candidates = partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer}, make([]bool, len(c.part.blocks))
 	if c.blocks.start, err = c.reader.findBlock(s.Range.Low); err != nil {
 		return err
 	}
@@ -156,9 +174,7 @@ func (c *cursor) filterWindow(s *scanner) (err error) {
 	window := c.rows.takeNext(c.windowRows, s.Descending)
 	c.windowRows = min(c.windowRows*windowGrowth, maxBlockRows)
 	c.window = resize(c.window, window.end-window.start)
-	for index := range c.window {
-		c.window[index] = uint16(window.start + index)
-	}
+	copy(c.window, allRowIndexes[window.start:])
 	if c.journal != nil && c.zones != allZones {
 		references := c.journal.order.references
 		c.window = keepRows(c.window, func(rowIndex uint16) bool { return c.zones>>references[rowIndex].zone&1 != 0 })

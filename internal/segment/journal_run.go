@@ -68,11 +68,14 @@ func (r *journalRun) getMemorySize() int {
 	return size
 }
 
-// runOrder presents the rows of a run as a sorted block without columns. Their values stay in the batches.
+// runOrder presents the rows of a run as a sorted block. Their values stay in the batches, but the block of a final
+// run gets a column for each field that scans test often.
 type runOrder struct {
 	dictionary dictionary
 	block      block
 	references []rowReference
+	// testedRowCounts counts, by column, the rows in which scans have tested its field. It is nil if the block has no layout.
+	testedRowCounts []atomic.Int64
 }
 
 // rowReference locates a row in the batches of its run.
@@ -83,7 +86,7 @@ type rowReference struct {
 }
 
 func (o *runOrder) getMemorySize() int {
-	return 512 + o.dictionary.memorySize + 22*len(o.references)
+	return 256 + o.dictionary.memorySize + o.block.getMemorySize() + 8*len(o.references)
 }
 
 // loadOrder returns the order of a run, which it sorts if the cache does not hold it.
@@ -105,7 +108,7 @@ func (l *journalLoader) loadOrder(run *journalRun) (*runOrder, error) {
 	runSorterPool.Put(sorter)
 	order.dictionary.minShard, order.dictionary.maxShard = l.index.shard, l.index.shard
 	if run.wasSorted.Store(true); run.isFinal() {
-		run.order.setValue(l.index.cache, order, order.getMemorySize())
+		run.order.setValue(l.getCache(), order, order.getMemorySize())
 	} else {
 		run.order.Store(order) // The next query usually replaces this run, so it must not evict anything.
 	}
@@ -128,9 +131,9 @@ func (l *journalLoader) loadRun(run *journalRun) (batches []*batchRows, err erro
 type runSorter struct {
 	translator translator
 	// rows is in append order.
-	rows   []unsortedRow
-	words  []uint64
-	sorter radix.Sorter
+	rows              []unsortedRow
+	words, shapeCodes []uint64
+	sorter            radix.Sorter
 }
 
 type unsortedRow struct {
@@ -163,15 +166,19 @@ func (s *runSorter) sortRun(run *journalRun, batches []*batchRows) *runOrder {
 		block:      block{times: make([]int64, rowCount), indexes: make([]uint32, rowCount), originCodes: make([]uint16, rowCount)},
 		references: make([]rowReference, rowCount),
 	}
+	s.shapeCodes = resize(s.shapeCodes, rowCount)
 	for rowIndex, word := range s.sortRows(run, set.origins) {
 		r := &s.rows[uint16(word)]
 		o.block.times[rowIndex], o.block.indexes[rowIndex], o.block.originCodes[rowIndex] = r.time, r.index, r.originCode
-		o.references[rowIndex] = r.reference
+		o.references[rowIndex], s.shapeCodes[rowIndex] = r.reference, uint64(r.reference.shapeCode)
 	}
 	d := &o.dictionary
 	d.addShapes(d.shapes)
 	d.listSharedFields()
 	d.fieldIndexes, d.memorySize = nil, 3*set.size/2+32*(cap(d.fields)+cap(d.sharedFields))
+	if run.isFinal() {
+		o.addLayout(s.shapeCodes)
+	}
 	return o
 }
 

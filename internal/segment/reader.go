@@ -112,19 +112,20 @@ func (r *partReader) getField(columnIndex int) field {
 }
 
 // loadColumn returns a column of the current block, and caches it.
-func (r *partReader) loadColumn(columnIndex int) (*column.Column, error) {
-	values := r.block.decoded[columnIndex].Load()
-	if values != nil {
+func (r *partReader) loadColumn(columnIndex int) (values *column.Column, err error) {
+	if values = r.block.decoded[columnIndex].Load(); values != nil {
 		return values, nil
 	}
-	values = new(column.Column)
-	if err := r.decodeColumn(columnIndex, values); err != nil {
-		return nil, err
+	if r.journal != nil {
+		values, err = r.journal.buildColumn(columnIndex)
+	} else {
+		values = new(column.Column)
+		err = r.decodeColumn(columnIndex, values)
 	}
-	if r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
+	if err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
 		r.growBlock(values.GetMemorySize())
 	}
-	return values, nil
+	return values, err
 }
 
 // loadScannedColumn is loadColumn, except that a transient reader decodes into pooled memory. Its result is then valid
@@ -150,7 +151,11 @@ func (r *partReader) decodeColumn(columnIndex int, values *column.Column) error 
 
 // growBlock adds to the cached size of the current block.
 func (r *partReader) growBlock(size int) {
-	r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, size)
+	if r.journal != nil {
+		r.journal.loader.index.cache.growValue(cacheKey{owner: &r.journal.run.order}, r.journal.order, size)
+	} else {
+		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, size)
+	}
 }
 
 func (r *partReader) releaseColumns() {

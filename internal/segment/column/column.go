@@ -68,6 +68,19 @@ func (c *Column) getCode(valueIndex uint32) uint32 {
 	return min(uint32(group.base+c.codes.divisor*c.codes.bits.getShortBits(position, group.width)), uint32(c.EntryCount-1))
 }
 
+// MapCodes sets each element of mapped to the element of table at the entry index of the value with the same index.
+// c is a dictionary.
+func MapCodes[T any](c *Column, table, mapped []T) {
+	var codes [groupSize]uint32
+	for groupIndex := range c.codes.groups {
+		target := mapped[groupIndex*groupSize : min(len(mapped), (groupIndex+1)*groupSize)]
+		c.unpackCodes(groupIndex, codes[:len(target)])
+		for index := range target {
+			target[index] = table[codes[index%groupSize]]
+		}
+	}
+}
+
 // unpackEntryIndexes sets each element of entryIndexes to the entry of the value at its index.
 func (c *Column) unpackEntryIndexes(entryIndexes []uint32) {
 	if !c.IsDictionary {
@@ -76,13 +89,17 @@ func (c *Column) unpackEntryIndexes(entryIndexes []uint32) {
 		}
 		return
 	}
-	divisor, bits, last := c.codes.divisor, c.codes.bits, uint32(c.EntryCount-1)
-	for groupIndex, group := range c.codes.groups {
-		target := entryIndexes[groupIndex*groupSize : min(len(entryIndexes), (groupIndex+1)*groupSize)]
-		for index := range target {
-			target[index] = min(uint32(group.base+divisor*bits.getShortBits(group.start, group.width)), last)
-			group.start += group.width
-		}
+	for groupIndex := range c.codes.groups {
+		c.unpackCodes(groupIndex, entryIndexes[groupIndex*groupSize:min(len(entryIndexes), (groupIndex+1)*groupSize)])
+	}
+}
+
+// unpackCodes is getCode for each value of one group.
+func (c *Column) unpackCodes(groupIndex int, codes []uint32) {
+	group, divisor, bits, last := c.codes.groups[groupIndex], c.codes.divisor, c.codes.bits, uint32(c.EntryCount-1)
+	for index := range codes {
+		codes[index] = min(uint32(group.base+divisor*bits.getShortBits(group.start, group.width)), last)
+		group.start += group.width
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,6 +40,25 @@ func (e *Encoder) AppendColumn(dst []byte, kind row.Kind, buffer []byte, values 
 		c.representation = entriesTemplated
 	}
 	return e.appendPrepared(dst, c), &c.Column
+}
+
+// BuildColumn returns what AppendColumn would, in new memory and without the work of compressing it.
+func (e *Encoder) BuildColumn(kind row.Kind, buffer []byte, values []Span, rowTimes []int64) *Column {
+	c := &preparedColumn{entryIndexes: e.column.entryIndexes, entryNumbers: e.column.entryNumbers}
+	e.prepareColumn(c, kind, buffer, values, rowTimes)
+	packNumbers := func(p *packedStream, numbers []uint64) {
+		p.bits = e.column.codes.bits
+		e.packNumbers(p, numbers)
+		e.column.codes.bits, p.bits = p.bits, slices.Clone(p.bits)
+	}
+	if c.IsDictionary {
+		packNumbers(&c.codes, c.entryIndexes)
+	}
+	if c.representation >= entriesNumbers {
+		packNumbers(&c.numbers, c.entryNumbers)
+	}
+	e.column.entryIndexes, e.column.entryNumbers = c.entryIndexes, c.entryNumbers
+	return new(c.Column)
 }
 
 func (e *Encoder) prepareColumn(c *preparedColumn, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) {

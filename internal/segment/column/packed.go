@@ -80,6 +80,12 @@ func (p *packedStream) getMemorySize() int { return 16*cap(p.groups) + cap(p.bit
 
 // appendPacked appends a stream of numbers, whose count the decoder must know, and sets p to its decoded form.
 func (e *Encoder) appendPacked(dst []byte, p *packedStream, numbers []uint64) []byte {
+	bases, widths := e.packNumbers(p, numbers)
+	return appendBitString(e.AppendIntegers(e.AppendIntegers(binary.AppendUvarint(dst, p.divisor), bases), widths), p.bits)
+}
+
+// packNumbers sets p, and returns the bases and widths of its groups.
+func (e *Encoder) packNumbers(p *packedStream, numbers []uint64) (bases, widths []uint64) {
 	groupCount := (len(numbers) + groupSize - 1) / groupSize
 	e.groupNumbers, e.residuals, e.plane = resize(e.groupNumbers, 2*groupCount), resize(e.residuals, len(numbers)), resize(e.plane, len(numbers))
 	bases, spreads := e.groupNumbers[:groupCount], e.groupNumbers[groupCount:]
@@ -105,7 +111,7 @@ func (e *Encoder) appendPacked(dst []byte, p *packedStream, numbers []uint64) []
 	}
 	p.bits = packBits(p.bits, e.residuals, e.plane)
 	e.Pacer.AddWork(4 * len(numbers))
-	return appendBitString(e.AppendIntegers(e.AppendIntegers(binary.AppendUvarint(dst, p.divisor), bases), widths), p.bits)
+	return bases, widths
 }
 
 // readPacked reads a stream of count numbers into p.

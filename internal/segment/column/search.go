@@ -102,7 +102,6 @@ func (t *templateTable) findCandidates(fragment []byte, visit func(entryIndex ui
 // selectWord returns a part of fragment that a string can have only inside its template or inside one variable, and
 // the bits 1<<format of the numbers that can hold it. It prefers a part that fewer numbers can hold, then a longer one.
 func selectWord(fragment []byte) (selected []byte, formats uint32) {
-	const hexFormats = (1<<maxNumberDigits - 1) << formatHex
 	for word := range bytes.FieldsFuncSeq(fragment, func(character rune) bool { return character < 0x80 && byteProperties[character] == 0 }) {
 		var wordFormats uint32
 		if len(bytes.Trim(word, "0123456789")) == 0 {

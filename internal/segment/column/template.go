@@ -14,6 +14,8 @@ const (
 	formatText     = 3
 	// formatHex plus the number of digits, less 1, is the format of lower-case hexadecimal.
 	formatHex = 16
+	// hexFormats has the bit 1<<format of each of those.
+	hexFormats = (1<<maxNumberDigits - 1) << formatHex
 )
 
 const (

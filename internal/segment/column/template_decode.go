@@ -68,37 +68,39 @@ func (t *templateTable) read(d *Decoder, entryCount int) bool {
 }
 
 // splitTemplates sets t.summaries and t.pieces, and reads the bases. It reports whether every variable is a whole word
-// with a valid format and descriptor.
+// with a valid format and descriptor. Its loop has few branches, because they would be unpredictable.
 func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
 	data := t.column.data
-	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+t.column.EntryCount)[:0], resize(t.summaries, t.column.EntryCount)
-	for code := range t.summaries {
-		summary := templateSummary{firstPiece: uint32(len(t.pieces))}
-		start, end := t.column.offsets[code], t.column.offsets[code+1]-1
-		for {
-			distance := bytes.IndexByte(data[start:end], variableMarker)
-			if distance < 0 {
-				break
-			}
-			marker := start + uint32(distance)
-			format := data[marker+1]
-			if len(descriptors) == 0 || format != formatDecimal && format != formatText && format-formatHex >= maxNumberDigits ||
-				marker > 0 && byteProperties[data[marker-1]] != 0 || byteProperties[data[marker+2]] != 0 || data[marker+2] == variableMarker {
-				return false
-			}
-			piece := templatePiece{end: marker, format: format, width: descriptors[0] % modeStep, mode: descriptors[0] / modeStep}
-			if piece.mode >= modeCount || piece.mode == modeIndirect && t.repeatedCount == 0 || format == formatText && t.texts.EntryCount == 0 {
-				return false
-			}
-			if piece.mode == modeBased {
-				piece.base = d.ReadUvarint()
-			}
-			summary.bitCount, summary.formats = summary.bitCount+uint32(piece.width), summary.formats|1<<(format&31)
-			t.pieces, descriptors, start = append(t.pieces, piece), descriptors[1:], marker+2
-		}
-		t.pieces, t.summaries[code] = append(t.pieces, templatePiece{end: end}), summary
+	if bytes.Count(data, []byte{variableMarker}) != len(descriptors) {
+		return false
 	}
-	return len(descriptors) == 0
+	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+t.column.EntryCount), resize(t.summaries, t.column.EntryCount)
+	pieces, offsets, pieceIndex := t.pieces, t.column.offsets, 0
+	var allFormats, allModes, defects uint32
+	marker := findMarker(data, 0)
+	for code := range t.summaries {
+		summary, end := templateSummary{firstPiece: uint32(pieceIndex)}, int(offsets[code+1])-1
+		for ; marker < end; marker, pieceIndex = findMarker(data, marker+1), pieceIndex+1 {
+			around, descriptor, piece := data[marker:marker+3:marker+3], descriptors[pieceIndex-code], &pieces[pieceIndex]
+			piece.base, piece.end, piece.format, piece.width, piece.mode = 0, uint32(marker), around[1], descriptor%modeStep, descriptor/modeStep
+			defects |= uint32(around[1]>>5|byteProperties[data[max(marker, 1)-1]]|byteProperties[around[2]]) | countTrue(around[2] == variableMarker)
+			summary.bitCount, summary.formats, allModes = summary.bitCount+uint32(piece.width), summary.formats|1<<(around[1]%32), allModes|1<<(piece.mode%4)
+		}
+		last := &pieces[pieceIndex]
+		last.end, last.format, last.mode, t.summaries[code], allFormats, pieceIndex = uint32(end), 0, modePlain, summary, allFormats|summary.formats, pieceIndex+1
+	}
+	for index := range pieces {
+		if pieces[index].mode == modeBased {
+			pieces[index].base = d.ReadUvarint()
+		}
+	}
+	return defects == 0 && allModes < 1<<modeCount && allFormats&^(1<<formatDecimal|1<<formatText|hexFormats) == 0 &&
+		(t.repeatedCount > 0 || allModes&(1<<modeIndirect) == 0) && (t.texts.EntryCount > 0 || allFormats&(1<<formatText) == 0)
+}
+
+// findMarker returns the offset of the first variableMarker from start on, or at least len(data).
+func findMarker(data []byte, start int) int {
+	return start + bytes.IndexByte(data[start:], variableMarker)&(2*MaxStreamSize-1)
 }
 
 // appendEntry appends the string at entryIndex, or nothing if that is malformed and far above row.MaxRowSize.
