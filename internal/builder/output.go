@@ -9,9 +9,14 @@ import (
 	"sync"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/store"
 )
+
+// maxPutAttempts bounds the attempts to send a part to a node that is up but does not answer.
+const maxPutAttempts = 5
 
 // output numbers the parts of one slice and stores them on its copyset.
 type output struct {
@@ -37,7 +42,7 @@ func (o *output) storePart(ctx context.Context, content []byte, info catalog.Par
 	var puts sync.WaitGroup
 	for index, node := range nodes {
 		puts.Go(func() {
-			results[index] = o.builder.Store.PutPart(ctx, node, &store.PutRequest{ID: id, Info: info, Content: content, IsVerifier: node == verifier})
+			results[index] = o.putPart(ctx, node, &store.PutRequest{ID: id, Info: info, Content: content, IsVerifier: node == verifier})
 		})
 	}
 	puts.Wait()
@@ -52,4 +57,15 @@ func (o *output) storePart(ctx context.Context, content []byte, info catalog.Par
 		return errors.Join(fmt.Errorf("part %s has %d of %d copies, verified: %t", id, copyCount, requiredCopies, isVerified), errors.Join(results...))
 	}
 	return nil
+}
+
+// putPart retries, because a failure discards the work of every slice of the build.
+func (o *output) putPart(ctx context.Context, node row.NodeID, request *store.PutRequest) error {
+	for attempt := 1; ; attempt++ {
+		err := o.builder.Store.PutPart(ctx, node, request)
+		isTransient := err != nil && failure.GetCode(err) == failure.Unavailable && o.builder.Catalog.Current().IsUp(node)
+		if !isTransient || attempt == maxPutAttempts || !schedule.Sleep(ctx, retryDelay/2) {
+			return err
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,12 @@ import (
 const (
 	// suspicionTimeout is the heartbeat silence after which a node's shards and builds move.
 	suspicionTimeout = 1500 * time.Millisecond
+	// Each suspicion that proved false within falseSuspicionMemory extends the timeout by suspicionExtension, beyond the
+	// first toleratedFalseSuspicions. An overloaded cluster would otherwise move shards and builds without end.
+	falseSuspicionMemory     = time.Minute
+	toleratedFalseSuspicions = 4
+	suspicionExtension       = 500 * time.Millisecond
+	maxSuspicionTimeout      = 10 * time.Second
 	// repairDelay is how long a node is down before its parts are replicated again, so that a restart moves none.
 	repairDelay = 30 * time.Second
 )
@@ -20,17 +27,24 @@ type (
 	nodeDown          row.NodeID
 )
 
+func (s *scheduler) getSuspicionTimeout() time.Duration {
+	maps.DeleteFunc(s.recoveredAt, func(_ row.NodeID, at time.Time) bool { return time.Since(at) > falseSuspicionMemory })
+	excessCount := max(0, len(s.recoveredAt)-toleratedFalseSuspicions)
+	return min(suspicionTimeout+time.Duration(excessCount)*suspicionExtension, maxSuspicionTimeout)
+}
+
 func (s *scheduler) planNodeStates() (edits []catalog.Edit) {
+	timeout := s.getSuspicionTimeout()
 	for _, node := range s.generation.Nodes {
 		self := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
 		entry := s.heartbeats.get(node)
-		isHeard := entry != nil && time.Since(entry.receivedAt) < suspicionTimeout
+		isHeard := entry != nil && time.Since(entry.receivedAt) < timeout
 		var state catalog.NodeState
 		switch age := s.getAge(incarnationJoined(self)); {
-		case node.State == catalog.NodeUp && !isHeard && age > suspicionTimeout:
+		case node.State == catalog.NodeUp && !isHeard && age > timeout:
 			state = catalog.NodeSuspected
 		case node.State == catalog.NodeSuspected && isHeard:
-			state = catalog.NodeUp
+			state, s.recoveredAt[node.ID] = catalog.NodeUp, time.Now()
 		default:
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
 
@@ -25,6 +26,8 @@ type scheduler struct {
 	observed, previouslyObserved map[any]time.Time
 	activities                   atomic.Pointer[[]activity]
 	floorRaisedAt                time.Time
+	// recoveredAt holds when each recently suspected node was heard again, without a restart.
+	recoveredAt map[row.NodeID]time.Time
 	// sealing holds the IDs of the shards with a running seal.
 	sealing    sync.Map
 	goroutines sync.WaitGroup
@@ -39,7 +42,7 @@ func (m *Member) scheduleWhileLeader(ctx context.Context) {
 		status, interval := m.voter.GetStatus(), schedulerInterval
 		if status.IsLeader {
 			m.config.Logger.Info("leading the catalog", "term", status.Term)
-			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now()}).run(ctx, status.Term)
+			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), recoveredAt: map[row.NodeID]time.Time{}}).run(ctx, status.Term)
 		} else if !status.IsVoter && !slices.Contains(m.config.Seeds, m.config.Endpoint.Address()) {
 			interval = time.Second
 		}

@@ -61,6 +61,8 @@ type Environment struct {
 	// Now is the wall clock.
 	Now       func() time.Time
 	CoreCount int
+	// CheckSaturation, unless nil, reports whether the machine, with all its processes, has no idle core.
+	CheckSaturation func() bool
 }
 
 func (c *Config) validate() error {

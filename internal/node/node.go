@@ -173,10 +173,14 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
 	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
 	backup.Server{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
+	writer := intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry})
 	frontend.activate(&native.Server{
 		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
-		Writer: intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry}),
-		Engine: query.NewEngine(query.Config{Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Self: self.Node, CoreCount: n.CoreCount}),
+		Writer: writer,
+		Engine: query.NewEngine(query.Config{
+			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Self: self.Node, CoreCount: n.CoreCount,
+			IsIntakeStarved: func() bool { return writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation() },
+		}),
 	})
 
 	if _, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {

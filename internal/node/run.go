@@ -34,6 +34,7 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 	defer lock.Close()
 	network := rpc.TCP{BindHost: config.BindHost}
 	environment := Environment{FS: files, PeerNetwork: network, ClientNetwork: network, Now: time.Now, CoreCount: runtime.GOMAXPROCS(0)}
+	environment.CheckSaturation = new(cpuMonitor).checkSaturation
 	if config.MaxCoreCount > 0 {
 		environment.CoreCount = min(environment.CoreCount, config.MaxCoreCount)
 	}

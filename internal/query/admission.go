@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tovana/tollway/internal/failure"
 )
@@ -13,17 +14,31 @@ const (
 	pagesPerCore = 16
 	// admissionTimeout is how long a new query waits for a slot before it is refused.
 	admissionTimeout = 250 * time.Millisecond
+	// throttledQueryRate is the number of new queries per second that a whole cluster admits while intake lacks CPU.
+	throttledQueryRate = 30
 )
 
 // admission bounds the pages that a node coordinates at once. New queries can hold only half of the slots and are
 // refused when they wait too long. Continuations wait, and are never refused.
 type admission struct {
 	pages, newQueries *semaphore.Weighted
+	throttle          *rate.Limiter
 }
 
 func newAdmission(coreCount int) *admission {
 	slotCount := int64(pagesPerCore * max(coreCount, 2))
-	return &admission{semaphore.NewWeighted(slotCount), semaphore.NewWeighted(slotCount / 2)}
+	return &admission{semaphore.NewWeighted(slotCount), semaphore.NewWeighted(slotCount / 2), rate.NewLimiter(throttledQueryRate, 1)}
+}
+
+// throttleQuery waits for this node's share of throttledQueryRate. Slots alone bound nothing in a large cluster, where
+// the queries of all nodes meet at the replicas of a few groups.
+func (a *admission) throttleQuery(ctx context.Context, nodeCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if a.throttle.SetLimit(throttledQueryRate / rate.Limit(nodeCount)); a.throttle.Wait(ctx) != nil {
+		return failure.Errorf(failure.Overloaded, "appends are short of CPU, so the cluster admits only %d new queries per second", throttledQueryRate)
+	}
+	return nil
 }
 
 func (a *admission) admitQuery(ctx context.Context) (release func(), err error) {

@@ -114,6 +114,8 @@ type Config struct {
 	Self     row.NodeID
 	// CoreCount scales the number of pages that run at once.
 	CoreCount int
+	// IsIntakeStarved reports whether appends are slow for lack of CPU. Few new queries are then admitted.
+	IsIntakeStarved func() bool
 }
 
 // Engine coordinates queries on one node.
@@ -159,6 +161,11 @@ type execution struct {
 func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {
 	if err := e.validateQuery(&query); err != nil {
 		return nil, err
+	}
+	if e.IsIntakeStarved() {
+		if err := e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes)); err != nil {
+			return nil, err
+		}
 	}
 	release, err := e.admission.admitQuery(ctx)
 	if err != nil {
