@@ -393,12 +393,12 @@ func TestAppendsAfterARestoreRepeatNoKey(t *testing.T) {
 				target.expectError(err, http.StatusBadRequest, client.CodeInvalidRequest)
 				_, err = target.getClient(0).Query(h.Context(), client.Query{Snapshot: emptySnapshot})
 				target.expectError(err, http.StatusBadRequest, client.CodeInvalidRequest)
+				directory = memfs.New()
+				target.createBackup(directory)
 
 				target.appendToBothGroups(10) // Compaction merges the restored parts with the new ones.
 				target.restartAll()
 				target.expectQuery(client.Query{Query: "same OR keyed"}, expected)
-				directory = memfs.New()
-				target.createBackup(directory)
 			})
 		}
 	})
