@@ -22,9 +22,12 @@ older than its retention relies on the catalog's check of each edit and on the h
 Each group has its own snapshot. With one list of frontiers, the long-open shard of an idle group would lie inside the
 shard range of other groups' parts, and each would be rewritten and never reused.
 
-The benchmark's rows were backed up in 6.8 s while many were in journals (19 CPU seconds in user mode, for the builds),
-and in 1.3 to 1.8 s once published (about 1). `cp -r` with a sync took 2.1 s, so the extra copies of the CBOR
-encoding were left alone.
+In two series on a busy machine, 20 million rows were backed up in 6.8 and 17 s while an unmeasured share was in journals
+(19 and 42 CPU seconds in user mode, for the builds), and in 1.3 to 1.8 s once published (about 1 CPU second). `cp -r`
+with a sync took 2.1 and 1.2 s, so the extra copies of the CBOR encoding were left alone.
+
+A backup from before a change of the column encoding passed `restore --check`, whose hashes still matched, and failed in
+the restore's verification. Backups outlive a cluster, so every change of the part format needs a new version.
 
 ## How a restore stays invisible
 
