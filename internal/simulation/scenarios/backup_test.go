@@ -403,3 +403,17 @@ func TestAppendsAfterARestoreRepeatNoKey(t *testing.T) {
 		}
 	})
 }
+
+func TestBackupAndRestoreOfPagedSegments(t *testing.T) {
+	runScenario(t, newPagingOptions(3), func(h *harness) {
+		h.publishPagedRows()
+		directory := memfs.New()
+		h.createBackup(directory)
+		h.runOnNewCluster(newPagingOptions(3), func(target *harness) {
+			_, err := target.restoreBackup(h.readBackupFiles(directory))
+			h.check(err)
+			target.waitPaged()
+			target.expectAllRows(h.readAllRows())
+		})
+	})
+}
