@@ -190,6 +190,7 @@ paths:
       parameters:
         - {name: limit, in: query, description: Sources in this page., schema: {type: integer, minimum: 1, default: 2000}}
         - {name: cursor, in: query, description: A next_cursor., schema: {type: string}}
+        - {name: expand, in: query, description: Also list in files the parts inside catalog pages., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: One page of sources, newest first.
@@ -562,7 +563,7 @@ components:
         next_cursor: {type: string, nullable: true}
     Source:
       type: object
-      required: [group, kind, serving, id, first_window, last_window, row_count, bytes, nodes, files]
+      required: [group, kind, serving, id, first_window, last_window, row_count, bytes, nodes, part_count, files]
       properties:
         group: {$ref: "#/components/schemas/GroupID"}
         kind: {$ref: "#/components/schemas/SourceKind"}
@@ -575,7 +576,9 @@ components:
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeID"}}
-        files: {type: array, items: {type: string}}
+        part_count: {type: integer, description: It includes the parts that catalog pages list.}
+        files: {type: array, items: {type: string}, description: "Shards, or parts and catalog pages."}
+        files_error: {type: string, description: Why the parts that expand asks for are absent from files.}
     Node:
       type: object
       required: [id, state, http, peer, failure_domain, incarnation, draining, voter, leader, disk_failing, missing_copies]

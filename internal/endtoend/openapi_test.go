@@ -177,7 +177,7 @@ func TestOpenAPIDescribesResponses(t *testing.T) {
 		}
 	}
 	post("query", "{}")
-	next := a.requireStatus(http.StatusOK, "/api/v1/catalog?limit=1", "", "")["next_cursor"]
+	next := a.requireStatus(http.StatusOK, "/api/v1/catalog?limit=1&expand=true", "", "")["next_cursor"]
 	a.requireStatus(http.StatusOK, fmt.Sprint("/api/v1/catalog?cursor=", next), "", "")
 
 	a.requireStatus(http.StatusBadRequest, "/api/v1/query", jsonType, `{"query":"(a"}`)
