@@ -84,6 +84,52 @@ The shared log has costs:
 | Batches compressed into pooled buffers | 63 to 50 KB per request. CPU: 10.3, 12.8, 10.8 against 10.6, 11.6, 9.9 µs per row, within the noise. |
 | All three, in `BenchmarkAppend` on tmpfs | Serial: 882 to 752 µs of CPU and 42 to 5 KB. Concurrent: 295 to 176 µs and 110 to 35 KB. |
 
+## The runtime's monitor thread
+
+With many nodes on a machine, each is idle between requests, and a profile looks different: context switches were 24% of
+CPU time, and 18% was the Go runtime's `sysmon` thread alone. It sleeps for 20 µs at a time, 70 µs with the kernel's
+timer slack, whenever a goroutine runs or is in a system call, so some twenty times per sync.
+
+Cells are µs of CPU per row in three runs on a quiet 32-core VM, beside an unchanged cluster that ran at the same time.
+"Fleet" is 12 nodes with `--cores 1` on 6 cores, at 40,000 rows/s of the reference mix for 12 s. "Closed loop" is the
+command under Problem, with 100 rows and the default intervals, for 7 s.
+
+| Change | Fleet | Unchanged | Closed loop | Unchanged |
+| --- | --- | --- | --- | --- |
+| Timer slack of 250 µs | 22.8, 20.5, 19.6 | 26.1, 24.2, 24.2 | 10.6, 8.9, 8.9 | 11.2, 9.3, 9.1 |
+| **Timer slack of 1 ms** | 19.9, 18.4, 18.3 | the same | 9.5, 8.0, 7.5 | the same |
+| Raw socket calls, and `entersyscallblock` before a sync | 23.7, 21.7, 21.5 | the same | 12.6, 10.8, 10.2 | the same |
+| Raw socket calls, which do not wake the monitor | 20.1, 23.4, 20.2 | 21.0, 25.5, 22.2 | 10.1, 9.5, 7.7 | 9.6, 9.6, 8.1 |
+| Raw socket calls, and a slack of 1 ms | 15.4, 19.2, 16.5 | the same | 8.4, 8.3, 7.0 | the same |
+| No spare Go processor, and a slack of 1 ms | 12.9, 16.7, 13.5 | the same | 8.5, 8.0, 6.9 | the same |
+
+The slack gains 24% and 16%, and the median latency stayed within 0.2 ms. Its cost is that any timer, and the hand-over of a
+processor whose thread is in a sync, can be 1 ms late. Raw calls add only 2% to it, and were dropped. Without the spare
+processor no thread is woken to spin, which would gain another 18% in a fleet. It stays, because the runtime polls the
+network only every 10 ms while a scan has the only processor.
+
+At 100 rows the profile with builds is then: build and verification 26%, syncs and file writes 14%, the scheduler 13%,
+sockets 12%, decoding 6% and S2 3%.
+
+## Connections
+
+A writer sends a group's batches to one primary shard, chosen by its node ID, and dials the hedge shard only when it needs
+it. So it has at most 24 busy connections for appends, whatever the fleet's size, and each of a hot group's 15 sequencers
+hears from a fifteenth of the nodes. The sequencer of a group with one shard can hear from all 900. Those connections took
+20 MiB of heap and stacks, both ends' sockets included, and close after 60 idle seconds. A relay would save that memory
+but add two messages to every request, so none was built.
+
+## Hedging under overload
+
+At 750,000 rows/s on 196 nodes, an overloaded cluster spent 30% of its CPU time on hedges and polls. The delays were fixed,
+so once every call was slow, every call was repeated. A writer with little traffic also took each slow sequencer for a
+stalled one, which needs no budget.
+
+Now each node keeps a moving average of its appends' latency, and one of its frontier calls'. Hedges wait for twice and three
+times that, and those without a budget for six times. Samples are clipped to twice the average, so one slow peer cannot hide
+itself. Further hedges of a batch wait 4, 9 and 16 times as long, and a wait of 10 s polls 45 times instead of 667. In
+simulated time, with syncs of 400 ms, a lone writer stores no second copy once it has adapted.
+
 ## What failed
 
 | Attempt | Evidence | Outcome |
