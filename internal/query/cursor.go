@@ -24,6 +24,7 @@ const (
 	allowIncompleteFlag = 2
 	denseFlag           = 4
 	baseFlag            = 8
+	longScanFlag        = 16
 )
 
 var cursorEncoding = base64.RawURLEncoding.Strict()
@@ -59,6 +60,8 @@ type cursor struct {
 	Gaps      []Gap
 	// IsDense is a hint: the last page returned a large share of the rows that it scanned.
 	IsDense bool
+	// IsLongScan is a hint: the last page ended at its deadline.
+	IsLongScan bool
 	// PassedRows is a hint: the number of rows in the sources that the last page read from end to end.
 	PassedRows uint64
 }
@@ -91,6 +94,9 @@ func (c *cursor) encode(key []byte) string {
 	}
 	if c.IsDense {
 		flags |= denseFlag
+	}
+	if c.IsLongScan {
+		flags |= longScanFlag
 	}
 	if c.Snapshot.Base != nil {
 		flags |= baseFlag
@@ -147,7 +153,7 @@ func decodeCursor(encoded string, key []byte) (cursor, error) {
 			Filter: string(reader.ReadBytes()), Start: reader.ReadVarint(), End: reader.ReadVarint(),
 			Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,
 		},
-		OldestTime: reader.ReadVarint(), Floor: reader.ReadVarint(), IsDense: flags&denseFlag != 0,
+		OldestTime: reader.ReadVarint(), Floor: reader.ReadVarint(), IsDense: flags&denseFlag != 0, IsLongScan: flags&longScanFlag != 0,
 		Remaining: row.Range{Low: readKey(reader, 0), High: readKey(reader, 0)},
 	}
 	c.Query.Groups, c.PartialGroups, c.Snapshot = readGroups(reader), readGroups(reader), readSnapshot(reader)

@@ -17,6 +17,9 @@ const (
 	probeInterval = 40 * time.Millisecond
 	probeTimeout  = 100 * time.Millisecond
 	hedgeDelay    = 2 * pageBudget
+	// All three are stretched where a typical probe takes more than nominalProbeLatency. In a general overload, hedges
+	// would make the other replicas index every journal too.
+	nominalProbeLatency = 10 * time.Millisecond
 	// avoidanceTime is how long a node that failed a call or a probe is asked last.
 	avoidanceTime = 2 * time.Second
 )
@@ -170,7 +173,7 @@ func runAttempt[R response](
 		}
 	}
 	address := x.Member.Current().GetNode(started.node).PeerAddress
-	timer := time.AfterFunc(probeInterval, func() {
+	timer := time.AfterFunc(x.stretchDelay(probeInterval), func() {
 		if x.waitUntilSlow(ctx, started.node, address) {
 			report(outcome[R]{attempt: started, isSlow: true})
 		}
@@ -183,17 +186,25 @@ func runAttempt[R response](
 	report(outcome[R]{attempt: started, response: received, err: err})
 }
 
+func (e *Engine) stretchDelay(delay time.Duration) time.Duration {
+	return time.Duration(float64(delay) * max(1, float64(e.probeLatency.GetTypical())/float64(nominalProbeLatency)))
+}
+
 // waitUntilSlow returns true when a running call should be hedged, and false when ctx ends.
 func (e *Engine) waitUntilSlow(ctx context.Context, node row.NodeID, address string) bool {
-	for deadline := time.Now().Add(hedgeDelay); time.Now().Before(deadline); {
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	timeout := e.stretchDelay(probeTimeout)
+	for deadline, pause := time.Now().Add(e.stretchDelay(hedgeDelay)), timeout; time.Now().Before(deadline); pause = min(2*pause, 4*timeout) {
+		startTime := time.Now()
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
 		_, err := probeMethod.Call(probeCtx, e.Endpoint, address, &struct{}{})
 		cancel()
-		if err != nil && ctx.Err() == nil {
+		if err == nil {
+			e.probeLatency.AddSample(time.Since(startTime))
+		} else if ctx.Err() == nil {
 			e.unresponsive.Store(node, time.Now())
 			return true
 		}
-		if !schedule.Sleep(ctx, probeTimeout) {
+		if !schedule.Sleep(ctx, pause) {
 			return false
 		}
 	}

@@ -28,6 +28,8 @@ const (
 
 	// pageBudget is the time after which a scan returns a short page with its progress.
 	pageBudget = 800 * time.Millisecond
+	// maxScanDeferral bounds how long the next page of a long scan waits while intake lacks CPU.
+	maxScanDeferral = 10 * time.Second
 	// roundTimeout bounds the wait for one round of calls to replicas.
 	roundTimeout = 30 * time.Second
 	// catalogTimeout bounds a wait for the catalog leader, and frontierTimeout one for a quorum of each shard.
@@ -126,6 +128,7 @@ type Engine struct {
 	catalogPages *catalogPageCache
 	// unresponsive maps the ID of a node that failed a call to the time of that failure.
 	unresponsive sync.Map
+	probeLatency journal.LatencyEstimate
 }
 
 // NewEngine returns a coordinator.
@@ -188,6 +191,11 @@ func runCursor[T any](ctx context.Context, e *Engine, encodedCursor string, read
 }
 
 func resumeCursor[T any](ctx context.Context, e *Engine, decoded cursor, read func(context.Context, *execution) (*T, error)) (*T, error) {
+	for startTime := time.Now(); decoded.IsLongScan && e.IsIntakeStarved() && time.Since(startTime) < maxScanDeferral; {
+		if !schedule.Sleep(ctx, pageBudget) {
+			return nil, ctx.Err()
+		}
+	}
 	release, err := e.admission.admitContinuation(ctx)
 	if err != nil {
 		return nil, err

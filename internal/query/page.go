@@ -59,7 +59,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		})
 	}
 	// Continuations are never refused, so this is what bounds the number of long scans in the cluster.
-	if x.isStarved && x.isFirstPage() && len(hits) < limit && !remaining.IsEmpty() {
+	if x.cursor.IsLongScan = len(hits) < limit && !remaining.IsEmpty(); x.cursor.IsLongScan && x.isFirstPage() && (x.isStarved || x.IsIntakeStarved()) {
 		return nil, failure.Errorf(failure.Overloaded, "the query needs a long scan, and its replicas have no free core; narrow it, or retry later")
 	}
 	if isPastFloor {
