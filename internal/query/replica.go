@@ -4,37 +4,33 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tovana/tollway/internal/bufferpool"
-	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
 	"github.com/tovana/tollway/internal/store"
 )
 
 const (
-	// expectedRowBytes sizes the buffer of a fetch, which grows when less than rowHeadroom is left beyond the next row.
+	// expectedRowBytes sizes the buffer of a fetch, which grows when less than rowHeadroom is left.
 	expectedRowBytes = 1024
-	rowHeadroom      = 1024
+	rowHeadroom      = 16 << 10
 	// yieldRows is the number of fetched rows between two yields.
 	yieldRows = 64
 )
 
 // replica answers coordinators' scans and fetches from the node's own files.
 type replica struct {
-	store    *store.Store
-	filters  *filterCache
-	indexes  *indexCache
-	encoders sync.Pool
+	store   *store.Store
+	filters *filterCache
+	indexes *indexCache
 }
 
 // ServeReplica registers the handlers of scans and fetches. The returned function warms and evicts journal
 // indexes, which it keeps within indexBudget bytes, until its context ends.
 func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Context)) {
 	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget)}
-	r.encoders.New = func() any { return &row.JSONEncoder{} }
 	scanMethod.Handle(files.Endpoint, r.handleScan)
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
 	findMethod.Handle(files.Endpoint, r.handleFind)
@@ -146,8 +142,6 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 		return nil, err
 	}
 	defer s.close()
-	encoder := r.encoders.Get().(*row.JSONEncoder)
-	defer r.encoders.Put(encoder)
 	keyCount := 0
 	for _, keys := range request.Keys {
 		keyCount += len(keys)
@@ -161,11 +155,10 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 		if opened == nil {
 			continue
 		}
-		lengths := make([]uint32, 0, len(request.Keys[index]))
-		err := segment.Fetch(opened, request.Keys[index], func(fetched row.Row) bool {
-			start := len(response.Rows)
-			response.Rows = encoder.Append(bufferpool.Grow(response.Rows, rowHeadroom+2*(fetched.Own.Size()+fetched.Shared.Size())), name.Group, fetched)
-			lengths = append(lengths, uint32(len(response.Rows)-start))
+		lengths, start := make([]uint32, 0, len(request.Keys[index])), len(response.Rows)
+		err := segment.FetchJSON(opened, request.Keys[index], name.Group, &response.Rows, func() bool {
+			lengths, start = append(lengths, uint32(len(response.Rows)-start)), len(response.Rows)
+			response.Rows = bufferpool.Grow(response.Rows, rowHeadroom)
 			if len(lengths)%yieldRows == 0 {
 				s.task.Yield()
 			}
