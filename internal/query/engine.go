@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/control"
@@ -126,6 +128,7 @@ type Engine struct {
 	admission    *admission
 	filters      *filterCache
 	catalogPages *catalogPageCache
+	prefetcher   *prefetcher
 	// unresponsive maps the ID of a node that failed a call to the time of that failure.
 	unresponsive sync.Map
 	probeLatency journal.LatencyEstimate
@@ -133,16 +136,26 @@ type Engine struct {
 
 // NewEngine returns a coordinator.
 func NewEngine(config Config) *Engine {
-	return &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache(), catalogPages: newCatalogPageCache()}
+	e := &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache(), catalogPages: newCatalogPageCache()}
+	e.prefetcher = &prefetcher{readPage: e.readContinuation, slots: semaphore.NewWeighted(int64(config.CoreCount))}
+	return e
 }
 
 // Start takes a snapshot and returns its first page.
 func (e *Engine) Start(ctx context.Context, query Query, limit int) (*Page, error) {
-	return runQuery(ctx, e, query, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
+	page, err := runQuery(ctx, e, query, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
+	if err == nil {
+		e.prefetcher.recordCursor(page.NextCursor, limit, false)
+	}
+	return page, err
 }
 
 // Continue returns the page that starts at a cursor.
 func (e *Engine) Continue(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
+	return e.prefetcher.continueQuery(ctx, encodedCursor, limit)
+}
+
+func (e *Engine) readContinuation(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
 	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
 }
 
