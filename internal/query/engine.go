@@ -172,6 +172,8 @@ type execution struct {
 	skipped map[string]bool
 	// isStarved is set once a replica has reported that this page's scan mostly waited for a core.
 	isStarved bool
+	// isLookup is set if the page is one of a single trace.
+	isLookup bool
 }
 
 func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {

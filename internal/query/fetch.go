@@ -13,6 +13,10 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]
 	rows := make([][]byte, 0, len(hits))
 	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
 		pending := hits[len(rows):]
+		if text := pending[0].text; text != nil {
+			rows, byteCount = append(rows, text), byteCount+len(text)
+			continue
+		}
 		fetched, err := x.fetchBySource(ctx, pending, MaxPageBytes-byteCount, page)
 		if err != nil {
 			return nil, err

@@ -46,6 +46,8 @@ type scanRequest struct {
 	Descending bool
 	Limit      int
 	Budget     time.Duration
+	// IsLookup asks for scanResponse.Rows.
+	IsLookup bool
 }
 
 // scanResponse holds the result over all sources that are not in Failures.
@@ -56,6 +58,8 @@ type scanResponse struct {
 	Failures  sourceFailures
 	// IsStarved is set if the scan was long, and mostly waited for a core.
 	IsStarved bool
+	// Rows holds the JSON of the first matches of a lookup, which spares the round trip of a fetch.
+	Rows [][]byte
 }
 
 type fetchRequest struct {

@@ -22,6 +22,8 @@ const (
 type hit struct {
 	key    row.Key
 	source *source
+	// text is the JSON of the row, if the scan has returned it.
+	text []byte
 }
 
 // readPage scans rounds until it has limit keys, the range ends or the budget is spent, and then fetches the rows.
@@ -36,7 +38,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	remaining := clampRange(start, x.floor)
 	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), map[sourceName]*source{}}
 	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
-		budget.rowCount = maxRowBudget
+		budget.rowCount, x.isLookup = maxRowBudget, true
 	}
 	for !remaining.IsEmpty() && len(hits) < limit {
 		startTime := time.Now()
@@ -113,7 +115,7 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 	}
 	replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
 		return scanMethod.Call(ctx, x.Endpoint, address, &scanRequest{
-			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget),
+			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget), x.isLookup,
 		})
 	})
 	if err != nil {
@@ -160,11 +162,12 @@ func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending 
 	type stream struct {
 		matches []segment.Match
 		sources []*source
+		rows    [][]byte
 	}
 	var streams []stream
 	for _, received := range replies {
 		if len(received.response.Matches) > 0 {
-			streams = append(streams, stream{received.response.Matches, received.sources})
+			streams = append(streams, stream{received.response.Matches, received.sources, received.response.Rows})
 		}
 	}
 	var positions []row.Position
@@ -177,6 +180,10 @@ func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending 
 		}
 		match := streams[next].matches[0]
 		owner := streams[next].sources[match.Source]
+		var text []byte
+		if rows := streams[next].rows; len(rows) > 0 {
+			text, streams[next].rows = rows[0], rows[1:]
+		}
 		if streams[next].matches = streams[next].matches[1:]; len(streams[next].matches) == 0 {
 			streams = slices.Delete(streams, next, next+1)
 		}
@@ -189,7 +196,7 @@ func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending 
 		case len(hits) == limit || !scanned.Contains(match.Key):
 			return hits, nil
 		default:
-			hits, positions = append(hits, hit{match.Key, owner}), append(positions[:0], match.Position)
+			hits, positions = append(hits, hit{match.Key, owner, text}), append(positions[:0], match.Position)
 		}
 	}
 	return hits, nil

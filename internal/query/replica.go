@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/bufferpool"
+	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
 	"github.com/tovana/tollway/internal/store"
@@ -18,6 +19,9 @@ const (
 	rowHeadroom      = 16 << 10
 	// yieldRows is the number of fetched rows between two yields.
 	yieldRows = 64
+	// A lookup with at most maxLookupRows matches on a node gets about maxLookupBytes of their rows with the keys.
+	maxLookupRows  = 64
+	maxLookupBytes = 256 << 10
 )
 
 // replica answers coordinators' scans and fetches from the node's own files.
@@ -123,17 +127,33 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	}
 	defer s.close()
 	var result segment.ScanResult
+	var rows [][]byte
 	err = s.readAll(ctx, func(sources []segment.Source, indexes []int) (err error) {
 		result, err = segment.Scan(sources, segment.ScanRequest{
 			Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending,
 			Limit: request.Limit, Deadline: deadline, Yield: s.task.Yield,
 		})
+		if request.IsLookup && len(result.Matches) <= maxLookupRows {
+			rows = s.fetchMatches(result.Matches, sources, indexes)
+		}
 		for index := range result.Matches {
 			result.Matches[index].Source = indexes[result.Matches[index].Source]
 		}
 		return err
 	})
-	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved()}, err
+	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
+}
+
+// fetchMatches returns the JSON of a prefix of matches. It leaves an error to the fetch of the remaining rows.
+func (s *session) fetchMatches(matches []segment.Match, sources []segment.Source, indexes []int) (rows [][]byte) {
+	for byteCount := 0; len(rows) < len(matches) && byteCount < maxLookupBytes; s.task.Yield() {
+		match, text := matches[len(rows)], make([]byte, 0, expectedRowBytes)
+		if segment.FetchJSON(sources[match.Source], []row.Key{match.Key}, s.names[indexes[match.Source]].Group, &text, func() bool { return true }) != nil {
+			break
+		}
+		rows, byteCount = append(rows, text), byteCount+len(text)
+	}
+	return rows
 }
 
 func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, error) {
