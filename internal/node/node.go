@@ -178,7 +178,7 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
 		Writer: writer,
 		Engine: query.NewEngine(query.Config{
-			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Self: self.Node, CoreCount: n.CoreCount,
+			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Pool: pool, Self: self.Node, CoreCount: n.CoreCount,
 			IsIntakeStarved: func() bool { return writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation() },
 		}),
 	})

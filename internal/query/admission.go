@@ -12,6 +12,9 @@ import (
 
 const (
 	pagesPerCore = 16
+	// overloadWeight is the number of slots that a new query takes on an overloaded machine. Fewer then run at once,
+	// but some do, since the load may be another program's.
+	overloadWeight = 8
 	// admissionTimeout is how long a new query waits for a slot before it is refused.
 	admissionTimeout = 250 * time.Millisecond
 	// throttledQueryRate is the number of new queries per second that a whole cluster admits while intake lacks CPU.
@@ -41,14 +44,18 @@ func (a *admission) throttleQuery(ctx context.Context, nodeCount int) error {
 	return nil
 }
 
-func (a *admission) admitQuery(ctx context.Context) (release func(), err error) {
+func (a *admission) admitQuery(ctx context.Context, isOverloaded bool) (release func(), err error) {
+	weight := int64(1)
+	if isOverloaded {
+		weight = overloadWeight
+	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if a.newQueries.Acquire(ctx, 1) == nil {
+	if a.newQueries.Acquire(ctx, weight) == nil {
 		if a.pages.Acquire(ctx, 1) == nil {
-			return func() { a.pages.Release(1); a.newQueries.Release(1) }, nil
+			return func() { a.pages.Release(1); a.newQueries.Release(weight) }, nil
 		}
-		a.newQueries.Release(1)
+		a.newQueries.Release(weight)
 	}
 	return nil, failure.Errorf(failure.Overloaded, "no query slot became free within %s", admissionTimeout)
 }

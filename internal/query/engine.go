@@ -115,6 +115,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Member   *control.Member
 	Journals *journal.Client
+	Pool     *schedule.Pool
 	Self     row.NodeID
 	// CoreCount scales the number of pages that run at once.
 	CoreCount int
@@ -185,7 +186,7 @@ func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(cont
 			return nil, err
 		}
 	}
-	release, err := e.admission.admitQuery(ctx)
+	release, err := e.admission.admitQuery(ctx, e.Pool.IsMachineOverloaded())
 	if err != nil {
 		return nil, err
 	}
