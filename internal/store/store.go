@@ -34,6 +34,8 @@ const (
 	// writeFailureMemory is how long a failed part write keeps new data away from the node.
 	writeFailureMemory = 3 * time.Second
 	lowDiskBytes       = 1 << 30
+	// reservedDiskBytes is the free space that parts leave to journals and the catalog.
+	reservedDiskBytes = 256 << 20
 )
 
 // Catalog is the store's view of the catalog.
@@ -158,8 +160,11 @@ func (s *Store) writePart(id catalog.PartID, content []byte) error {
 	s.files[id] = &partFile{isWriting: true}
 	s.mutex.Unlock()
 
-	// The directory can have been removed while the node was running.
-	err := s.FS.MakeDirectory(partDirectory)
+	err := s.checkFreeSpace(len(content))
+	if err == nil {
+		// The directory can have been removed while the node was running.
+		err = s.FS.MakeDirectory(partDirectory)
+	}
 	if err == nil {
 		err = vfs.WriteFileAtomically(s.FS, getPartPath(id), content)
 	}
@@ -226,4 +231,12 @@ func parsePartName(name string) (id catalog.PartID, ok bool) {
 
 func getPeerAddress(generation *catalog.Generation, id row.NodeID) string {
 	return generation.GetNode(id).PeerAddress
+}
+
+// checkFreeSpace refuses a part that would use the reserve. If the free space is unknown, the write decides.
+func (s *Store) checkFreeSpace(size int) error {
+	if freeBytes, err := s.FS.GetFreeBytes(); err == nil && freeBytes-int64(size) < reservedDiskBytes {
+		return fmt.Errorf("%d of %d free bytes are reserved for journals, and the part needs %d", reservedDiskBytes, freeBytes, size)
+	}
+	return nil
 }

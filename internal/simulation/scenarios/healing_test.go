@@ -103,6 +103,25 @@ func TestFullDisksNeverAcknowledgeAndRecover(t *testing.T) {
 	})
 }
 
+func TestPartsLeaveTheLastDiskSpaceToJournals(t *testing.T) {
+	runScenario(t, newOptions(3), func(h *harness) {
+		for _, node := range h.Nodes {
+			node.Disk.SetFreeBytes(200 << 20)
+		}
+		h.appendWindows(0, 4)
+		if parts := h.listFiles("segments", 0); len(parts) > 0 {
+			h.Fatalf("%d parts were written into the reserve", len(parts))
+		}
+		h.expectQuery(client.Query{Groups: []int{0}}, getSequence(0, 40))
+		for _, node := range h.Nodes {
+			node.Disk.SetFreeBytes(1 << 40)
+		}
+		h.appendWindows(4, 5)
+		h.waitPublished(50)
+		h.expectQuery(client.Query{Groups: []int{0}}, getSequence(0, 50))
+	})
+}
+
 func TestIntakeContinuesWithoutACatalogQuorum(t *testing.T) {
 	runScenario(t, newOptions(5), func(h *harness) {
 		h.appendWindows(0, 1)
