@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
 
@@ -15,11 +16,9 @@ const (
 	rateSmoothing = 0.4
 )
 
-// activity describes the intake of one group, as sampled from the frontiers of its active journal.
+// activity describes the intake of one group, as sampled from heartbeats and the frontiers of its active journal.
 type activity struct {
-	window    catalog.WindowNumber
-	rowCount  uint64
-	sampledAt time.Time
+	window catalog.WindowNumber
 	// firstRowTime is the wall clock at the last sample that found the window empty, or else when it opened.
 	// hasRows is also set if a frontier is unknown.
 	firstRowTime int64
@@ -44,12 +43,13 @@ func (s *scheduler) sampleActivity(ctx context.Context) {
 		callCtx, cancel := context.WithTimeout(ctx, activityInterval)
 		frontiers := s.member.config.Journals.GetFrontiers(callCtx, shards)
 		cancel()
+		rowRates := s.member.heartbeats.getView().sumRowRates()
 		for index, group := range generation.Groups {
-			active, rowCount, isKnown := group.GetActiveJournal(), uint64(0), true
+			active, hasRows := group.GetActiveJournal(), false
 			for range active.Shards {
-				rowCount, isKnown, frontiers = rowCount+frontiers[0].Prefix.Summary.RowCount, isKnown && frontiers[0].Err == nil, frontiers[1:]
+				hasRows, frontiers = hasRows || frontiers[0].Prefix.Length > 0 || frontiers[0].Err != nil, frontiers[1:]
 			}
-			activities[index].addSample(active, rowCount, isKnown, s.member.config.Now().UnixNano())
+			activities[index].addSample(active, hasRows, rowRates[row.GroupID(index)], s.member.config.Now().UnixNano())
 		}
 		s.activities.Store(new(activities))
 		if !schedule.Sleep(ctx, min(activityInterval, generation.Settings.SealInterval/2)) {
@@ -58,17 +58,27 @@ func (s *scheduler) sampleActivity(ctx context.Context) {
 	}
 }
 
-func (a *activity) addSample(active *catalog.Journal, rowCount uint64, isKnown bool, now int64) {
-	if a.window != active.Window || a.sampledAt.IsZero() {
+func (a *activity) addSample(active *catalog.Journal, hasRows bool, rowRate float64, now int64) {
+	if a.window != active.Window || a.firstRowTime == 0 {
 		a.window, a.firstRowTime = active.Window, active.OpenTime
-	} else if isKnown {
-		rate := float64(rowCount-min(rowCount, a.rowCount)) / time.Since(a.sampledAt).Seconds()
-		if a.rowRate += rateSmoothing * (rate - a.rowRate); rate > burstFactor*a.rowRate {
-			a.rowRate = rate
-		}
 	}
-	if a.hasRows = rowCount > 0 || !isKnown; !a.hasRows {
+	if a.rowRate += rateSmoothing * (rowRate - a.rowRate); rowRate > burstFactor*a.rowRate {
+		a.rowRate = rowRate
+	}
+	if a.hasRows = hasRows; !hasRows {
 		a.firstRowTime = now
 	}
-	a.rowCount, a.sampledAt = rowCount, time.Now()
+}
+
+// sumRowRates returns the rows per second that clients offer to each group, over all nodes.
+func (v heartbeatView) sumRowRates() map[row.GroupID]float64 {
+	rates := map[row.GroupID]float64{}
+	for _, entry := range v {
+		if time.Since(entry.receivedAt) < suspicionTimeout {
+			for group, rate := range entry.Health.RowRates {
+				rates[group] += float64(rate)
+			}
+		}
+	}
+	return rates
 }

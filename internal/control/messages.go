@@ -30,7 +30,7 @@ type watchRequest struct {
 	ClusterID string
 }
 
-// Health is the state of a node's storage.
+// Health is the state of a node's storage and intake.
 type Health struct {
 	// IsDiskFailing is set while writes fail, and IsDiskLow while little space is left.
 	IsDiskFailing, IsDiskLow bool
@@ -38,6 +38,8 @@ type Health struct {
 	RestoredGeneration uint64
 	// MissingCopies counts the assigned copies that are absent or damaged.
 	MissingCopies int
+	// RowRates holds the rows per second that clients have offered to each group since the last heartbeat.
+	RowRates map[row.GroupID]float32 `cbor:",omitempty"`
 }
 
 type heartbeat struct {

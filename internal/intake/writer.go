@@ -51,6 +51,7 @@ type Writer struct {
 	requestCount  atomic.Uint64
 	bytesInFlight *semaphore.Weighted
 	hedgeBudget   hedgeBudget
+	offered       rateMeter
 	latency       journal.LatencyEstimate // of one attempt
 	sequencers    sync.Map                // row.NodeID to *sequencerHealth
 	requests      sync.Pool               // of *row.Request
@@ -110,6 +111,7 @@ func (w *Writer) Append(
 	if err = decode(body, request); err == nil {
 		for group, encoded := range request.EncodeBatches() {
 			batches = append(batches, groupBatch{group: group, encoded: encoded})
+			w.offered.addBatch(group, encoded)
 		}
 	}
 	result := Result{request.AcceptedCount, request.RejectedCount, request.Rejections}

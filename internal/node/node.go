@@ -147,11 +147,12 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	if err != nil {
 		return err
 	}
+	writer := intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry})
 	n.member.SetHealthSource(func() control.Health {
 		status := files.GetStatus()
 		return control.Health{
 			IsDiskFailing: files.IsDiskFailing(), IsDiskLow: status.IsDiskLow,
-			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies,
+			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies, RowRates: writer.TakeRowRates(),
 		}
 	})
 	n.registerMetrics(files)
@@ -173,7 +174,6 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
 	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
 	backup.Server{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
-	writer := intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry})
 	frontend.activate(&native.Server{
 		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
 		Writer: writer,

@@ -131,7 +131,9 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	err = s.readAll(ctx, func(sources []segment.Source, indexes []int) (err error) {
 		result, err = segment.Scan(sources, segment.ScanRequest{
 			Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending,
-			Limit: request.Limit, Deadline: deadline, Yield: s.task.Yield,
+			Limit: request.Limit, Yield: s.task.Yield,
+			// A scan that waited past its deadline still does enough work to be worth the round.
+			ShouldStop: func() bool { return s.task.HasRunLong() && time.Now().After(deadline) },
 		})
 		if request.IsLookup && len(result.Matches) <= maxLookupRows {
 			rows = s.fetchMatches(result.Matches, sources, indexes)

@@ -115,8 +115,11 @@ func (t *Task) Yield() {
 // IsStarved reports whether the task is a query that has run for over starvedRuntime, and has waited at least twice as
 // long for a slot or for the machine.
 func (t *Task) IsStarved() bool {
-	return t.isLongScan() && t.runtime > starvedRuntime && t.waitTime >= 2*t.runtime
+	return t.isLongScan() && t.HasRunLong() && t.waitTime >= 2*t.runtime
 }
+
+// HasRunLong reports whether the task has run for over starvedRuntime.
+func (t *Task) HasRunLong() bool { return t.runtime > starvedRuntime }
 
 func (t *Task) isLongScan() bool { return t.class != Build && t.runtime > longRuntime }
 

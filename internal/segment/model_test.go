@@ -266,7 +266,7 @@ func compareScan(t testing.TB, sources []Source, request ScanRequest, model []mo
 		if len(expected) > 0 && !result.Remaining.Contains(expected[0].Key) {
 			t.Fatalf("scan omitted %+v", expected[0].Key)
 		}
-		if request.Limit > 0 && (keyCount > request.Limit || keyCount < request.Limit && request.Deadline.IsZero() && !result.Remaining.IsEmpty()) {
+		if request.Limit > 0 && (keyCount > request.Limit || keyCount < request.Limit && request.ShouldStop == nil && !result.Remaining.IsEmpty()) {
 			t.Fatalf("scan returned %d keys with limit %d", keyCount, request.Limit)
 		}
 		for index, source := range sources {

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/filter"
@@ -26,8 +25,8 @@ type ScanRequest struct {
 	Descending bool
 	// Limit is the number of distinct keys after which the scan stops.
 	Limit int
-	// Deadline stops the scan as soon as it has made some progress.
-	Deadline time.Time
+	// ShouldStop stops the scan, once it returns true, as soon as the scan has made some progress.
+	ShouldStop func() bool
 	// IsTransient makes the scan add nothing from parts to their cache. It suits a scan that reads each block once.
 	IsTransient bool
 	// Buffer, if its capacity suffices, is the memory of ScanResult.Matches.
@@ -119,7 +118,7 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 			if err := c.advance(s); err != nil {
 				return ScanResult{}, &SourceError{c.sourceIndex, err}
 			}
-			isFinished = isFinished || !s.Deadline.IsZero() && time.Now().After(s.Deadline)
+			isFinished = isFinished || s.ShouldStop != nil && s.ShouldStop()
 		}
 		if c.isExhausted {
 			heap.Pop(s)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -30,7 +29,7 @@ func compareRandomScans(t *testing.T, random *rand.Rand, sources []Source, model
 		query := pickElement(random, "", generateQuery(random, 0), generateQuery(random, 0), generateQuery(random, 3))
 		request := ScanRequest{
 			Filter: parseQuery(t, query), Range: row.FullRange(), Descending: random.IntN(2) == 0,
-			Limit: pickElement(random, 0, 1, 30, 10_000), Deadline: pickElement(random, time.Time{}, time.Time{}, time.Unix(1, 0)),
+			Limit: pickElement(random, 0, 1, 30, 10_000), ShouldStop: pickElement(random, nil, nil, func() bool { return true }),
 		}
 		if len(model) > 0 && random.IntN(2) == 0 {
 			low := random.IntN(len(model))

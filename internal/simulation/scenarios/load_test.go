@@ -35,3 +35,21 @@ func TestLargeWindowIsBuiltBySeveralNodes(t *testing.T) {
 		h.expectQuery(client.Query{}, getSequence(0, rowCount))
 	})
 }
+
+func TestShardCountFollowsBurst(t *testing.T) {
+	options := newOptions(8)
+	options.Config.SealInterval = time.Minute
+	runScenario(t, options, func(h *harness) {
+		h.holdPublication(memfs.OpWrite)
+		for range 15 { // 150,000 rows/s for 1.5 s.
+			h.appendLines(0, strings.Repeat("{\"group\":0}\n", 15_000))
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		for _, source := range h.getCatalog().Sources {
+			if source.Kind == client.KindActive && (len(source.Files) > 2) != (source.Group == 0) {
+				h.Errorf("group %d has the shards %v, expected more than two only in group 0", source.Group, source.Files)
+			}
+		}
+	})
+}
