@@ -177,7 +177,7 @@ type PartInfo struct {
 	DecodedSize uint64
 	// ContentHash covers the rows. MetadataHash covers the bounds and filters, and binds them to ContentHash.
 	ContentHash, MetadataHash uint64
-	Page                      PageInfo `cbor:",omitzero"`
+	Page                      PageInfo `cbor:",omitzero" json:",omitzero"`
 }
 
 // CopysetID is an index into Generation.Copysets.
