@@ -12,7 +12,7 @@ three alternating runs of 8 s:
 
     tollway up --data-dir d --nodes 3 --seal-interval 3s --journal-retention 1s --pin-timeout 1s
     tollway bench --addresses ... --mix logs --closed-loop 8 --queries-per-second 0 \
-        --min-request-rows N --max-request-rows N --keyed-share 0 --skip-audit --duration 8s
+        --min-request-rows N --max-request-rows N --keyed-share 0 --audit-share 0 --duration 8s
 
 They omit the builds of the last seconds, on both sides of each comparison.
 

@@ -31,7 +31,7 @@ done
 
 taskset -c "$((first_core + 3 * node_cores))-$((first_core + $(nproc) - 1))" \
 	"$work_directory/tollway" bench "${addresses[@]}" --backfill-rows 1000000 \
-	--duration 60s --flood-start 20s --slow-readers 5000 --scan-flood $((150 * node_cores)) --skip-audit "$@"
+	--duration 60s --flood-start 20s --slow-readers 5000 --scan-flood $((150 * node_cores)) --audit-share 0 "$@"
 for pid in "${node_pids[@]}"; do
 	grep VmHWM "/proc/$pid/status"
 done

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,10 +14,13 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
-// AuditReport describes the final pass through all rows.
+// AuditReport describes the final pass through the rows of the run.
 type AuditReport struct {
-	RowCount int64   `json:"row_count"`
-	Seconds  float64 `json:"seconds"`
+	// ReadSliceCount is the number of time slices, of SliceCount, that Options.AuditShare selects.
+	ReadSliceCount int     `json:"read_slice_count"`
+	SliceCount     int     `json:"slice_count"`
+	RowCount       int64   `json:"row_count"`
+	Seconds        float64 `json:"seconds"`
 	// Error is empty if the audit read everything.
 	Error string `json:"error,omitempty"`
 }
@@ -29,15 +33,17 @@ func (r *runner) runAudit(ctx context.Context) *AuditReport {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(maxConcurrency, 2*cap(r.checkSlots)))
 	bounds := r.getAuditBounds()
-	for index := range len(bounds) - 1 {
+	report := &AuditReport{SliceCount: len(bounds) - 1}
+	report.ReadSliceCount = int(math.Ceil(r.options.AuditShare * float64(report.SliceCount)))
+	for number := range report.ReadSliceCount {
+		index := (2*number + 1) * report.SliceCount / (2 * report.ReadSliceCount) // the middle of an equal share of the slices
 		query := workload.NewFullQuery()
-		query.Start, query.End, query.Descending = bounds[index], bounds[index+1], index%2 == 1
+		query.Start, query.End, query.Descending = bounds[index], bounds[index+1], number%2 == 1
 		if r.options.WorkerCount > 1 {
 			query.Filter = r.generator.GetOwnRowsFilter() // The other workers audit the rest.
 		}
 		group.Go(func() error { return r.auditSlice(ctx, uint64(index), query, &rowCount) })
 	}
-	report := new(AuditReport)
 	if err := group.Wait(); err != nil {
 		report.Error = err.Error()
 	}

@@ -58,7 +58,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 
 	r.beginPhase(PhaseAudit)
 	r.resumeCursors(ctx)
-	if !options.SkipAudit && ctx.Err() == nil {
+	if options.AuditShare > 0 && ctx.Err() == nil {
 		report.Audit = r.runAudit(ctx)
 	}
 	report.Classes, report.Failures = r.getClassReports(), r.recorder.getFailures()

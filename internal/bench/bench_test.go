@@ -70,7 +70,7 @@ func TestFiltersAgreeWithTheirText(t *testing.T) {
 	for _, mix := range []workload.Mix{workload.MixReference, workload.MixLogs} {
 		runInBubble(t, string(mix), func(t *testing.T, _ *referenceServer, options *Options) {
 			options.Mix, options.GroupCount, options.BackfillRows, options.BackfillSpan = mix, 1, 4000, time.Minute
-			options.MaxRequestRows, options.QueriesPerSecond, options.SkipAudit = 1000, new(10.0), true
+			options.MaxRequestRows, options.QueriesPerSecond, options.AuditShare = 1000, new(10.0), 0
 			measureCorrectServer(t, options)
 		})
 	}
@@ -156,6 +156,12 @@ func TestRun(t *testing.T) {
 		}
 		if sample := report.ServerSamples[1]; sample.JournalBytes != 3*1024 || math.Abs(sample.CPUSeconds-3*0.052) > 0.01 {
 			t.Errorf("the last sample is %+v, expected 3072 journal bytes and 0.156 CPU seconds", sample)
+		}
+	})
+	runInBubble(t, "a partial audit", func(t *testing.T, server *referenceServer, options *Options) {
+		options.AuditShare = 0.1
+		if audit := measureCorrectServer(t, options).Audit; audit.ReadSliceCount != 1 || audit.SliceCount < 2 || audit.RowCount == 0 || audit.RowCount >= int64(len(server.rows)) {
+			t.Errorf("the audit of %d rows is %+v, expected one of several slices", len(server.rows), audit)
 		}
 	})
 	runInBubble(t, "an interrupted run has a report", func(t *testing.T, _ *referenceServer, options *Options) {

@@ -13,7 +13,7 @@ import (
 func TestSlowReaders(t *testing.T) {
 	configure := func(options *Options) {
 		options.SlowReaders, options.BackfillRows, options.PageLimit = 4, 1000, 100
-		options.QueriesPerSecond, options.SkipAudit, options.Timeout = new(0.0), true, time.Second
+		options.QueriesPerSecond, options.AuditShare, options.Timeout = new(0.0), 0, time.Second
 	}
 	runInBubble(t, "pages take longer than the timeout", func(t *testing.T, _ *referenceServer, options *Options) {
 		configure(options)
@@ -36,7 +36,7 @@ func TestSlowReaders(t *testing.T) {
 func TestScanFlood(t *testing.T) {
 	runInBubble(t, "the quiet and flooded periods are apart", func(t *testing.T, server *referenceServer, options *Options) {
 		options.ScanFlood, options.FloodStart, options.BackfillRows, options.MaxRequestRows = 5, 7*time.Second, 4000, 1000
-		options.RowsPerSecond, options.SkipAudit = new(200.0), true
+		options.RowsPerSecond, options.AuditShare = new(200.0), 0
 		var floodStart time.Time
 		options.BeforePhase = func(phase Phase) {
 			if phase == PhaseLoad {
@@ -67,7 +67,7 @@ func TestScanFlood(t *testing.T) {
 func TestSingleGroup(t *testing.T) {
 	runInBubble(t, "only lookups leave group 0", func(t *testing.T, server *referenceServer, options *Options) {
 		options.SingleGroup, options.GroupCount, options.Mix, options.Duration = true, 24, workload.MixIncident, 10*time.Second
-		options.ScanFlood, options.SlowReaders, options.AbandonedCursors, options.SkipAudit = 1, 2, 3, true
+		options.ScanFlood, options.SlowReaders, options.AbandonedCursors, options.AuditShare = 1, 2, 3, 0
 		measureCorrectServer(t, options)
 		if slices.ContainsFunc(server.rows, func(row *storedRow) bool { return row.fields["group"] != int64(0) }) {
 			t.Error("a row is outside group 0")

@@ -101,7 +101,10 @@ func (r *Report) addTotals(other *Report) {
 	r.Checks.AddSummary(other.Checks)
 	if other.Audit != nil {
 		audit := cmp.Or(r.Audit, new(AuditReport))
-		r.Audit = &AuditReport{audit.RowCount + other.Audit.RowCount, max(audit.Seconds, other.Audit.Seconds), cmp.Or(audit.Error, other.Audit.Error)}
+		r.Audit = &AuditReport{
+			audit.ReadSliceCount + other.Audit.ReadSliceCount, audit.SliceCount + other.Audit.SliceCount,
+			audit.RowCount + other.Audit.RowCount, max(audit.Seconds, other.Audit.Seconds), cmp.Or(audit.Error, other.Audit.Error),
+		}
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *sampler) takeSample(ctx context.Context) {
 		sample.MaxNodeResidentBytes = max(sample.MaxNodeResidentBytes, metrics["process_resident_memory_bytes"])
 		sample.JournalBytes += metrics["tollway_journal_bytes"]
 		sample.SegmentBytes += metrics["tollway_segment_bytes"]
-		sample.BuildBacklog += metrics["tollway_build_backlog"]
+		sample.BuildBacklog = max(sample.BuildBacklog, metrics["tollway_build_backlog"]) // Each node reports the whole cluster's.
 	}
 	sample.CPUSeconds = s.cpuSeconds
 	s.samples = append(s.samples, sample)

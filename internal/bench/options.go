@@ -73,7 +73,7 @@ type Options struct {
 
 	Timeout      time.Duration `default:"30s" help:"Timeout of one HTTP request."`
 	MaxAttempts  int           `default:"8" help:"Attempts of a continuation or a keyed append."`
-	SkipAudit    bool          `help:"Do not page through all rows at the end."`
+	AuditShare   float64       `default:"1" help:"Share of the time slices of the run that the final audit pages through, spread evenly; 0 skips the audit."`
 	AuditTimeout time.Duration `default:"1m" help:"How long the audit may go without a page."`
 
 	MetricsInterval time.Duration `default:"5s" help:"Period of reading /metrics; 0 disables it."`
@@ -153,6 +153,7 @@ func (o *Options) checkValues() error {
 		checkRange("--scan-flood", o.ScanFlood, 0, maxRate),
 		checkRange("--flood-start", o.FloodStart, 0, o.Duration),
 		checkRange("--count-share", o.CountShare, 0, 1),
+		checkRange("--audit-share", o.AuditShare, 0, 1),
 		checkRange("--worker-count", o.WorkerCount, 1, maxWorkerCount),
 		checkRange("--worker-index", o.WorkerIndex, 0, max(0, o.WorkerCount-1)),
 		o.checkStartTime(),

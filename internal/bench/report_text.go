@@ -87,10 +87,11 @@ func (r *Report) writeChecks(table io.Writer) {
 	}
 	switch {
 	case r.Audit == nil:
+		fmt.Fprintln(table, "Audit: skipped")
 	case r.Audit.Error != "":
 		fmt.Fprintf(table, "Audit: FAILED after %d rows: %s\n", r.Audit.RowCount, r.Audit.Error)
 	default:
-		fmt.Fprintf(table, "Audit: %d rows in %.1f s\n", r.Audit.RowCount, r.Audit.Seconds)
+		fmt.Fprintf(table, "Audit: %d rows in %d of %d time slices, in %.1f s\n", r.Audit.RowCount, r.Audit.ReadSliceCount, r.Audit.SliceCount, r.Audit.Seconds)
 	}
 	violationCount := 0
 	for _, count := range r.Checks.ViolationCounts {

@@ -91,7 +91,7 @@ func TestWorkersCheckEachOthersRows(t *testing.T) {
 		history.KindOutsideQuery: func(page *referencePage, row *storedRow) { page.rows[0] = row },
 	} {
 		runInBubble(t, string(expected), func(t *testing.T, server *referenceServer, options *Options) {
-			options.SkipAudit = true
+			options.AuditShare = 0
 			var row *storedRow
 			server.editPage = func(page *referencePage) {
 				if len(page.rows) >= 2 {
