@@ -39,36 +39,40 @@ func readColumnExtents(decoder *column.Decoder, f *frame) []extent {
 	return extents
 }
 
-// readTimes reads the row times that follow the column directory. It returns nil unless they are sorted.
-func readTimes(decoder *column.Decoder) []int64 {
-	numbers := decoder.ReadIntegers(decoder.ReadCount(maxBlockRows))
-	times := make([]int64, len(numbers))
-	for index, number := range numbers {
-		if times[index] = int64(number); index > 0 && times[index] < times[index-1] {
+// readTimes reads the row times that follow the column directory into buffer. It returns nil unless they are sorted.
+func readTimes(decoder *column.Decoder, buffer []int64) []int64 {
+	rowCount, rowTime := decoder.ReadCount(maxBlockRows), decoder.ReadVarint()
+	gaps := decoder.ReadPacked(rowCount)
+	times := resize(buffer, len(gaps))
+	for index, gap := range gaps {
+		previous := rowTime
+		if rowTime += int64(gap); rowTime < previous {
 			return nil
 		}
+		times[index] = rowTime
 	}
 	return times
 }
 
-// decodeBlock decodes the header of the block f, after its prefix. It returns nil if encoded is malformed.
-func decodeBlock(encoded []byte, f *frame, d *dictionary) *block {
+// decodeBlock decodes the header of the block f, after its prefix. It returns nil if encoded is malformed. The result
+// takes the per-row memory of reused.
+func decodeBlock(encoded []byte, f *frame, d *dictionary, reused *block) *block {
 	decoder := column.NewDecoder(encoded)
 	defer decoder.Release()
-	b := &block{extents: readColumnExtents(decoder, f), times: readTimes(decoder)}
+	b := &block{extents: readColumnExtents(decoder, f), times: readTimes(decoder, reused.times), layout: layout{rows: reused.rows}}
 	rowCount := len(b.times)
-	if rowCount == 0 || !b.build(decoder.ReadIntegers(rowCount), &d.fieldTable) || len(b.columns) != len(b.extents) {
+	if rowCount == 0 || !b.build(decoder.ReadPacked(rowCount), &d.fieldTable) || len(b.columns) != len(b.extents) {
 		return nil
 	}
-	b.originCodes, b.indexes = make([]uint16, rowCount), make([]uint32, rowCount)
-	for rowIndex, code := range decoder.ReadIntegers(rowCount) {
+	b.originCodes, b.indexes = resize(reused.originCodes, rowCount), resize(reused.indexes, rowCount)
+	for rowIndex, code := range decoder.ReadPacked(rowCount) {
 		if code >= uint64(len(d.origins)) {
 			return nil
 		}
 		b.originCodes[rowIndex] = uint16(code)
 	}
 	previousIndexes := make([]uint32, len(d.origins))
-	for rowIndex, zigzag := range decoder.ReadIntegers(rowCount) {
+	for rowIndex, zigzag := range decoder.ReadPacked(rowCount) {
 		previous := &previousIndexes[b.originCodes[rowIndex]]
 		*previous += uint32(zigzag>>1 ^ -(zigzag & 1))
 		if b.indexes[rowIndex] = *previous; *previous >= row.MaxRequestRows {

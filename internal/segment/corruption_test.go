@@ -181,7 +181,7 @@ func FuzzDecode(f *testing.F) {
 		if d == nil {
 			return
 		}
-		b := decodeBlock(header, &frame{dataSize: uint32(len(data))}, d)
+		b := decodeBlock(header, &frame{dataSize: uint32(len(data))}, d, new(block))
 		if b == nil {
 			return
 		}

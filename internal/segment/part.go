@@ -99,7 +99,7 @@ func recoverBounds(header []byte, f *frame) bool {
 	decoder := column.NewDecoder(header[framePrefixSize:])
 	defer decoder.Release()
 	readColumnExtents(decoder, f)
-	times := readTimes(decoder)
+	times := readTimes(decoder, nil)
 	if len(times) == 0 {
 		return false
 	}

@@ -28,6 +28,8 @@ type partReader struct {
 
 	// isTransient makes the reader add nothing to the cache, and decode columns into pooled memory.
 	isTransient bool
+	// isBlockPrivate is set if the current block is not in the cache, so that the next one can take its memory.
+	isBlockPrivate bool
 	// transientColumns holds the pooled columns that the reader has decoded from the current block.
 	transientColumns []transientColumn
 }
@@ -62,9 +64,15 @@ func (r *partReader) loadBlock(blockIndex int) error {
 	}
 	key := r.getCacheKey(f.frame)
 	b, _ := r.cache.getValue(key).(*block)
+	isPrivate := b == nil && r.isTransient
 	if b == nil {
+		reused := new(block)
+		if isPrivate && r.isBlockPrivate {
+			reused, r.block = r.block, nil
+		}
+		r.isBlockPrivate = false
 		if err := r.decodeExtent(f.header, func(encoded []byte) bool {
-			b = decodeBlock(encoded[framePrefixSize:], f.frame, d)
+			b = decodeBlock(encoded[framePrefixSize:], f.frame, d, reused)
 			return b != nil
 		}); err != nil {
 			return err
@@ -78,7 +86,7 @@ func (r *partReader) loadBlock(blockIndex int) error {
 			f.header.offset, f.rowCount, f.minTime, f.maxTime)
 	}
 	r.releaseColumns()
-	r.block, r.blockIndex, r.dictionary = b, blockIndex, d
+	r.block, r.blockIndex, r.dictionary, r.isBlockPrivate = b, blockIndex, d, isPrivate
 	return nil
 }
 

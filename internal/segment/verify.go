@@ -40,7 +40,7 @@ func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	v := verifierPool.Get().(*verifier)
 	defer v.release()
 	v.pacer = pacing.Pacer{Yield: yield}
-	v.reader, v.summarizer.info = partReader{part: part, pacer: &v.pacer}, catalog.PartInfo{}
+	v.reader, v.summarizer.info = partReader{part: part, pacer: &v.pacer, isTransient: true}, catalog.PartInfo{}
 	v.metadata.reset(&v.pacer, [...]tokenSink{&v.tokens[wordTable], &v.tokens[traceTable]})
 	for index, table := range part.tables {
 		v.tokens[index].Reset(table)

@@ -193,16 +193,16 @@ func (w *partWriter) splitRows() bool {
 func (w *partWriter) appendKeys() {
 	w.numbers = resize(w.numbers, len(w.times))
 	for rowIndex, rowTime := range w.times {
-		w.numbers[rowIndex] = uint64(rowTime)
+		w.numbers[rowIndex] = uint64(rowTime - w.times[max(rowIndex, 1)-1])
 	}
 	previousIndexes := make([]uint32, len(w.dictionary.origins))
 	for rowIndex, code := range w.originCodes {
 		delta := int64(w.indexes[rowIndex]) - int64(previousIndexes[code])
 		previousIndexes[code], w.indexes[rowIndex] = uint32(w.indexes[rowIndex]), uint64(delta<<1^delta>>63)
 	}
-	w.header = binary.AppendUvarint(w.header, uint64(len(w.times)))
+	w.header = binary.AppendVarint(binary.AppendUvarint(w.header, uint64(len(w.times))), w.times[0])
 	for _, stream := range [...][]uint64{w.numbers, w.shapeCodes, w.originCodes, w.indexes} {
-		w.header = w.encoder.AppendIntegers(w.header, stream)
+		w.header = w.encoder.AppendPacked(w.header, stream)
 	}
 }
 

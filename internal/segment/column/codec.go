@@ -27,6 +27,7 @@ type Encoder struct {
 	integers   []uint64
 	// groupNumbers holds the bases and widths of a packed stream.
 	groupNumbers []uint64
+	packed       packedStream
 	// table, entries and keys are the dictionary that is being built.
 	table     []uint16
 	entries   []Span
@@ -41,6 +42,7 @@ type Decoder struct {
 	huffman  huff0.Scratch
 	plane    []byte
 	integers []uint64
+	packed   packedStream
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}

@@ -18,8 +18,11 @@ const (
 	entriesRelative          // KindTime values less the time of their row; never with a dictionary
 )
 
-// maxDictionaryValues is the largest column for which a dictionary is tried, so that codes fit in 16 bits.
-const maxDictionaryValues = math.MaxUint16 - 1
+// maxDictionaryValues is the largest column for which a dictionary is tried, so that codes fit in maxCodeWidth bits.
+const (
+	maxDictionaryValues = math.MaxUint16 - 1
+	maxCodeWidth        = 16
+)
 
 // Column holds the values of one field in one block. Each value refers to an entry: in a dictionary column by a
 // code, and otherwise by its own index. Codes, numbers and templates stay packed, so that a reader pays for the values
@@ -64,42 +67,20 @@ func (c *Column) GetEntryIndex(valueIndex uint32) uint32 {
 // getCode is GetEntryIndex for a dictionary.
 func (c *Column) getCode(valueIndex uint32) uint32 {
 	group := &c.codes.groups[valueIndex/groupSize]
-	position := group.start + valueIndex%groupSize*group.width
-	return min(uint32(group.base+c.codes.divisor*c.codes.bits.getShortBits(position, group.width)), uint32(c.EntryCount-1))
+	residual := c.codes.bits.loadBits(group.start+valueIndex%groupSize*group.width) & (1<<(group.width%32) - 1)
+	return min(uint32(group.base+c.codes.divisor*residual), uint32(c.EntryCount-1))
 }
 
 // MapCodes sets each element of mapped to the element of table at the entry index of the value with the same index.
-// c is a dictionary.
+// c is a dictionary, and table has one element per entry.
 func MapCodes[T any](c *Column, table, mapped []T) {
-	var codes [groupSize]uint32
+	var codes [groupSize]uint64
 	for groupIndex := range c.codes.groups {
 		target := mapped[groupIndex*groupSize : min(len(mapped), (groupIndex+1)*groupSize)]
-		c.unpackCodes(groupIndex, codes[:len(target)])
+		c.codes.unpackGroup(groupIndex, codes[:len(target)])
 		for index := range target {
-			target[index] = table[codes[index%groupSize]]
+			target[index] = table[min(uint32(codes[index%groupSize]), uint32(len(table)-1))]
 		}
-	}
-}
-
-// unpackEntryIndexes sets each element of entryIndexes to the entry of the value at its index.
-func (c *Column) unpackEntryIndexes(entryIndexes []uint32) {
-	if !c.IsDictionary {
-		for index := range entryIndexes {
-			entryIndexes[index] = uint32(index)
-		}
-		return
-	}
-	for groupIndex := range c.codes.groups {
-		c.unpackCodes(groupIndex, entryIndexes[groupIndex*groupSize:min(len(entryIndexes), (groupIndex+1)*groupSize)])
-	}
-}
-
-// unpackCodes is getCode for each value of one group.
-func (c *Column) unpackCodes(groupIndex int, codes []uint32) {
-	group, divisor, bits, last := c.codes.groups[groupIndex], c.codes.divisor, c.codes.bits, uint32(c.EntryCount-1)
-	for index := range codes {
-		codes[index] = min(uint32(group.base+divisor*bits.getShortBits(group.start, group.width)), last)
-		group.start += group.width
 	}
 }
 
@@ -199,7 +180,9 @@ func (c *Column) read(d *Decoder, kind row.Kind, valueCount int) bool {
 		return false
 	}
 	if c.IsDictionary {
-		d.readPacked(&c.codes, valueCount)
+		if d.readPacked(&c.codes, valueCount); slices.ContainsFunc(c.codes.groups, func(group packedGroup) bool { return group.width > maxCodeWidth }) {
+			return false
+		}
 	}
 	switch c.representation {
 	case entriesSized, entriesTerminated:

@@ -58,6 +58,10 @@ func checkPacked(t *testing.T, encoder *Encoder, numbers []uint64) int {
 			t.Fatalf("packed number %d is %d before and %d after decoding, expected %d", index, first, second, expected)
 		}
 	}
+	decoder.Rest = encoded
+	if unpacked := decoder.ReadPacked(len(numbers)); !slices.Equal(unpacked, numbers) {
+		t.Fatalf("%d packed numbers differ when they are read at once", len(numbers))
+	}
 	return len(encoded)
 }
 

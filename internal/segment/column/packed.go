@@ -35,9 +35,9 @@ func (s bitString) getBits(position, width uint32) uint64 {
 	return (binary.LittleEndian.Uint64(stored)>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<width - 1)
 }
 
-// getShortBits is getBits for a width of at most 31.
-func (s bitString) getShortBits(position, width uint32) uint64 {
-	return binary.LittleEndian.Uint64(s[position/8:position/8+8:position/8+8]) >> (position % 8) & (1<<(width%32) - 1)
+// loadBits returns at least 56 bits from position on.
+func (s bitString) loadBits(position uint32) uint64 {
+	return binary.LittleEndian.Uint64(s[position/8:position/8+8:position/8+8]) >> (position % 8)
 }
 
 // packBits replaces the content of buffer with each of numbers in as many bits as its element of widths.
@@ -129,6 +129,50 @@ func (d *Decoder) readPacked(p *packedStream, count int) {
 		bitCount += width * uint64(min(groupSize, count-index*groupSize))
 	}
 	p.bits = d.readBitString(p.bits, bitCount)
+}
+
+// AppendPacked appends a packed stream of numbers. It is larger than an integer stream, and faster to read.
+func (e *Encoder) AppendPacked(dst []byte, numbers []uint64) []byte {
+	if len(numbers) == 0 {
+		return dst
+	}
+	return e.appendPacked(dst, &e.packed, numbers)
+}
+
+// ReadPacked reads a packed stream of count numbers. The result is valid until the next read.
+func (d *Decoder) ReadPacked(count int) []uint64 {
+	if count > 0 {
+		d.readPacked(&d.packed, count)
+	}
+	if d.Failed || count == 0 {
+		return nil
+	}
+	d.integers = resize(d.integers, count)
+	for groupIndex := range d.packed.groups {
+		d.packed.unpackGroup(groupIndex, d.integers[groupIndex*groupSize:min(count, (groupIndex+1)*groupSize)])
+	}
+	return d.integers
+}
+
+// unpackGroup is getNumber for each number of one group. One load serves as many numbers as fit in loadedBitCount.
+func (p *packedStream) unpackGroup(groupIndex int, numbers []uint64) {
+	const loadedBitCount = 56
+	group := p.groups[groupIndex]
+	base, divisor, position, width, mask := group.base, p.divisor, group.start, group.width, uint64(1)<<group.width-1
+	index := 0
+	for ; width <= loadedBitCount/4 && index+4 <= len(numbers); index, position = index+4, position+4*width {
+		word, target := p.bits.loadBits(position), numbers[index:index+4:index+4]
+		target[0], word = base+divisor*(word&mask), word>>(width%64)
+		target[1], word = base+divisor*(word&mask), word>>(width%64)
+		target[2], word = base+divisor*(word&mask), word>>(width%64)
+		target[3] = base + divisor*(word&mask)
+	}
+	for ; width <= loadedBitCount && index < len(numbers); index, position = index+1, position+width {
+		numbers[index] = base + divisor*(p.bits.loadBits(position)&mask)
+	}
+	for ; index < len(numbers); index, position = index+1, position+width {
+		numbers[index] = base + divisor*p.bits.getBits(position, width)
+	}
 }
 
 // fillBytes sets every byte of data, which is not empty, to value.

@@ -92,8 +92,8 @@ func (t *templateTable) findCandidates(fragment []byte, visit func(entryIndex ui
 	if !hasCandidate {
 		return
 	}
-	for entryIndex, code := range t.codes {
-		if isCandidate[code] {
+	for entryIndex, entry := range t.entries {
+		if isCandidate[entry.code] {
 			visit(uint32(entryIndex))
 		}
 	}

@@ -18,10 +18,12 @@ type templateTable struct {
 	// summaries is indexed by template.
 	summaries []templateSummary
 	pieces    []templatePiece
-	// codes and starts have the template of each entry, and the position of its fields in bits.
-	codes, starts []uint32
-	bits          bitString
+	entries   []templateEntry
+	bits      bitString
 }
+
+// templateEntry has the template of a string, and the position of its fields in the bits.
+type templateEntry struct{ code, position uint32 }
 
 type templateSummary struct {
 	firstPiece, bitCount uint32
@@ -39,7 +41,7 @@ type templatePiece struct {
 
 func (t *templateTable) getMemorySize() int {
 	return t.column.GetMemorySize() + t.texts.GetMemorySize() + t.repeated.getMemorySize() +
-		12*cap(t.summaries) + 16*cap(t.pieces) + 8*cap(t.starts) + cap(t.bits)
+		12*cap(t.summaries) + 16*cap(t.pieces) + 8*cap(t.entries) + cap(t.bits)
 }
 
 // read reads what appendTemplated wrote. It reports whether that is well formed.
@@ -56,15 +58,30 @@ func (t *templateTable) read(d *Decoder, entryCount int) bool {
 	if !t.splitTemplates(d, d.readPlane(d.ReadCount(len(t.column.data)))) || d.Failed {
 		return false
 	}
-	t.codes, t.starts = resize(t.codes, entryCount), resize(t.starts, entryCount)
-	t.column.unpackEntryIndexes(t.codes)
-	var bitCount uint64
-	starts, summaries := t.starts[:len(t.codes)], t.summaries
-	for entryIndex, code := range t.codes {
-		starts[entryIndex], bitCount = uint32(bitCount), bitCount+uint64(summaries[code].bitCount)
-	}
+	bitCount := t.locateEntries(entryCount)
 	t.bits = d.readBitString(t.bits, bitCount)
 	return true
+}
+
+// locateEntries sets t.entries, and returns the number of bits in all fields.
+func (t *templateTable) locateEntries(entryCount int) (bitCount uint64) {
+	t.entries = resize(t.entries, entryCount)
+	var codes [groupSize]uint64
+	for start, summaries := 0, t.summaries; start < entryCount; start += groupSize {
+		entries := t.entries[start:min(entryCount, start+groupSize)]
+		if t.column.IsDictionary {
+			t.column.codes.unpackGroup(start/groupSize, codes[:len(entries)])
+		} else {
+			for index := range entries {
+				codes[index] = uint64(start + index)
+			}
+		}
+		for index := range entries {
+			code := min(uint32(codes[index%groupSize]), uint32(len(summaries)-1))
+			entries[index], bitCount = templateEntry{code, uint32(bitCount)}, bitCount+uint64(summaries[code].bitCount)
+		}
+	}
+	return bitCount
 }
 
 // splitTemplates sets t.summaries and t.pieces, and reads the bases. It reports whether every variable is a whole word
@@ -122,7 +139,7 @@ func (t *templateTable) appendEntry(dst []byte, entryIndex uint32) []byte {
 //
 // It is the inner loop of every page. It makes no call, so that its state stays in registers.
 func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (length, wordsLength int) {
-	code, position := t.codes[entryIndex], t.starts[entryIndex]
+	code, position := t.entries[entryIndex].code, t.entries[entryIndex].position
 	templates, start, pieces := t.column.data[:cap(t.column.data)], int(t.column.offsets[code]), t.pieces[t.summaries[code].firstPiece:]
 	for pieceIndex := range pieces {
 		piece := &pieces[pieceIndex]
