@@ -24,12 +24,12 @@ a wrong mask where `writeRowsFuncOfOptional` looks for the end of a run of prese
 
 A million rows of the reference mix on five nodes and 32 cores, three runs of `BenchmarkReads`:
 
-| Format | Rows/s | B/row |
-| --- | --- | --- |
-| JSON Lines | 152,000, 262,000, 268,000 | 969 |
-| CSV | 240,000, 255,000, 231,000 | 955 |
-| Parquet | 219,000, 219,000, 197,000 | 90 |
+| Format | 1,000 rows/s, idle machine | With the server's page prefetch, busy machine | B/row |
+| --- | --- | --- | --- |
+| JSON Lines, which runs first | 152, 262, 268 | 212, 203, 251 | 969 |
+| CSV | 240, 255, 231 | 285, 334, 307 | 955 |
+| Parquet | 219, 219, 197 | 278, 289, 333 | 90 |
 
-The limit is one chain of pages, not encoding: `tollway query --format json` into `/dev/null` read 258,000 rows/s. Four exports of
+Before the prefetch, the limit was one chain of pages, not encoding: `tollway query --format json` into `/dev/null` read 258,000 rows/s. Four exports of
 disjoint groups at once took 1.2 s where one took 3.2 s (one run each). Fetching time slices of one snapshot in parallel
 could gain that much, but needs slice bounds for skewed data and a checkpoint of several cursors. It was not built.
