@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/tovana/tollway/internal/failure"
@@ -24,13 +25,14 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]
 		if len(fetched[pending[0].source]) == 0 {
 			return nil, failure.Errorf(failure.Corrupt, "internal error: %s returned no row for a key that it matched", pending[0].source.getName())
 		}
-		for _, next := range pending {
-			queue := fetched[next.source]
-			if len(queue) == 0 || byteCount >= MaxPageBytes {
+		for owner, run := range splitBySource(pending) {
+			queue, takenCount := fetched[owner], 0
+			for ; takenCount < min(len(run), len(queue)) && byteCount < MaxPageBytes; takenCount++ {
+				byteCount += len(queue[takenCount])
+			}
+			if rows, fetched[owner] = append(rows, queue[:takenCount]...), queue[takenCount:]; takenCount < len(run) {
 				break
 			}
-			rows, fetched[next.source] = append(rows, queue[0]), queue[1:]
-			byteCount += len(queue[0])
 		}
 	}
 	return rows, nil
@@ -68,9 +70,9 @@ func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int,
 // groupKeys returns the sources of hits in the order of their first hit, and the keys of each.
 func groupKeys(hits []hit) (sources []*source, keys map[*source]keyList) {
 	counts := map[*source]int{}
-	for _, next := range hits {
-		if counts[next.source]++; counts[next.source] == 1 {
-			sources = append(sources, next.source)
+	for owner, run := range splitBySource(hits) {
+		if counts[owner] += len(run); counts[owner] == len(run) {
+			sources = append(sources, owner)
 		}
 	}
 	keys = make(map[*source]keyList, len(sources))
@@ -78,8 +80,26 @@ func groupKeys(hits []hit) (sources []*source, keys map[*source]keyList) {
 	for _, owner := range sources {
 		keys[owner], unused = unused[:0], unused[counts[owner]:]
 	}
-	for _, next := range hits {
-		keys[next.source] = append(keys[next.source], next.key)
+	for owner, run := range splitBySource(hits) {
+		list := keys[owner]
+		for index := range run {
+			list = append(list, run[index].key)
+		}
+		keys[owner] = list
 	}
 	return sources, keys
+}
+
+// splitBySource iterates over the runs of consecutive hits that have one source.
+func splitBySource(hits []hit) iter.Seq2[*source, []hit] {
+	return func(yield func(*source, []hit) bool) {
+		for start, end := 0, 0; start < len(hits); start = end {
+			for end < len(hits) && hits[end].source == hits[start].source {
+				end++
+			}
+			if !yield(hits[start].source, hits[start:end]) {
+				return
+			}
+		}
+	}
 }

@@ -17,7 +17,7 @@ const (
 	// expectedRowBytes sizes the buffer of a fetch, which grows when less than rowHeadroom is left.
 	expectedRowBytes = 1024
 	rowHeadroom      = 16 << 10
-	// yieldRows is the number of fetched rows between two yields.
+	// yieldRows is the number of counted rows between two yields.
 	yieldRows = 64
 	// A lookup with at most maxLookupRows matches on a node gets about maxLookupBytes of their rows with the keys.
 	maxLookupRows  = 64
@@ -150,7 +150,7 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 func (s *session) fetchMatches(matches []segment.Match, sources []segment.Source, indexes []int) (rows [][]byte) {
 	for byteCount := 0; len(rows) < len(matches) && byteCount < maxLookupBytes; s.task.Yield() {
 		match, text := matches[len(rows)], make([]byte, 0, expectedRowBytes)
-		if segment.FetchJSON(sources[match.Source], []row.Key{match.Key}, s.names[indexes[match.Source]].Group, &text, func() bool { return true }) != nil {
+		if segment.FetchJSON(sources[match.Source], []row.Key{match.Key}, s.names[indexes[match.Source]].Group, &text, nil, func() bool { return true }) != nil {
 			break
 		}
 		rows, byteCount = append(rows, text), byteCount+len(text)
@@ -178,12 +178,9 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 			continue
 		}
 		lengths, start := make([]uint32, 0, len(request.Keys[index])), len(response.Rows)
-		err := segment.FetchJSON(opened, request.Keys[index], name.Group, &response.Rows, func() bool {
+		err := segment.FetchJSON(opened, request.Keys[index], name.Group, &response.Rows, s.task.Yield, func() bool {
 			lengths, start = append(lengths, uint32(len(response.Rows)-start)), len(response.Rows)
 			response.Rows = bufferpool.Grow(response.Rows, rowHeadroom)
-			if len(lengths)%yieldRows == 0 {
-				s.task.Yield()
-			}
 			return len(response.Rows) <= request.MaxBytes
 		})
 		if response.Lengths[index] = lengths; err != nil {

@@ -9,7 +9,7 @@ import (
 // Fetch calls visit with the row of each of keys, which are in either scan order, until visit returns false. The row
 // is valid only during the call. An absent key is a failure.Missing error.
 func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
-	find, values := source.newRowFinder(), make([]byte, 0, 1024)
+	find, values := source.newRowFinder(new(pacing.Pacer)), make([]byte, 0, 1024)
 	for index := range keys {
 		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
@@ -37,8 +37,8 @@ func (find rowFinder) requireRow(key *row.Key) (*partReader, int, error) {
 	return reader, rowIndex, err
 }
 
-func (p *Part) newRowFinder() rowFinder {
-	reader := partReader{part: p, cache: p.cache, pacer: new(pacing.Pacer)}
+func (p *Part) newRowFinder(pacer *pacing.Pacer) rowFinder {
+	reader := partReader{part: p, cache: p.cache, pacer: pacer}
 	return func(key *row.Key) (*partReader, int, error) {
 		rowIndex, err := reader.seekKey(key)
 		return &reader, rowIndex, err

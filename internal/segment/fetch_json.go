@@ -5,15 +5,17 @@ import (
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
 // FetchJSON is Fetch, except that it appends each row to *dst as row.AppendJSON does, and then calls visit, which may
-// replace *dst. It writes the values of a part straight from their columns.
-func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, visit func() bool) error {
+// replace *dst. It writes the values of a part straight from their columns. yield is optional.
+func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
 	r := rendererPool.Get().(*renderer)
 	defer rendererPool.Put(r)
 	defer r.setBlock(nil)
-	find := source.newRowFinder()
+	pacer := &pacing.Pacer{Yield: yield}
+	find := source.newRowFinder(pacer)
 	for index := range keys {
 		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
@@ -23,6 +25,7 @@ func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, vi
 		if err != nil {
 			return err
 		}
+		pacer.AddWork(len(text) - len(*dst))
 		if *dst = text; !visit() {
 			break
 		}

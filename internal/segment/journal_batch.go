@@ -100,19 +100,11 @@ type journalLoader struct {
 	*journalPrefix
 	pacer     *pacing.Pacer
 	bytesRead int64
-	// isTransient makes the loader add nothing to the cache.
+	// isTransient makes the loader add no batch to the cache.
 	isTransient bool
 	// retained holds the latest batches that the loader decoded, so that a full cache does not cause one read per row.
 	retained     map[*journalBatch]*batchRows
 	retainedSize int
-}
-
-// getCache returns the cache to add to, or nil.
-func (l *journalLoader) getCache() *Cache {
-	if l.isTransient {
-		return nil
-	}
-	return l.index.cache
 }
 
 func (l *journalLoader) getRows(batch *journalBatch) *batchRows {
@@ -142,7 +134,9 @@ func (l *journalLoader) loadRows(batches []batchSlice) (first *batchRows, err er
 			if rows, err = decodeBatchRows(encoded, batch.header, row.Position{Shard: l.index.shard, Offset: offset}); err != nil {
 				return err
 			}
-			batch.rows.setValue(l.getCache(), rows, rows.getMemorySize())
+			if !l.isTransient {
+				batch.rows.setValue(l.index.cache, rows, rows.getMemorySize())
+			}
 			l.pacer.AddWork(1000 + len(rows.data))
 		}
 		l.retained[batch], l.retainedSize = rows, l.retainedSize+rows.getMemorySize()

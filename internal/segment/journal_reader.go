@@ -115,8 +115,11 @@ func AppendFilterFields(dst []filter.Field, expression *filter.Expression) []fil
 	return dst
 }
 
-func (p *journalPrefix) newRowFinder() rowFinder {
-	loader, readers := &journalLoader{journalPrefix: p, pacer: &pacing.Pacer{Yield: p.yield}}, map[*journalRun]*partReader{}
+func (p *journalPrefix) newRowFinder(pacer *pacing.Pacer) rowFinder {
+	if pacer.Yield == nil {
+		pacer.Yield = p.yield
+	}
+	loader, readers := &journalLoader{journalPrefix: p, pacer: pacer}, map[*journalRun]*partReader{}
 	// findRow returns -1 if the run does not have the key inside the prefix.
 	findRow := func(runIndex int, key *row.Key) (*partReader, int, error) {
 		run := p.runs[runIndex]

@@ -108,7 +108,7 @@ func (l *journalLoader) loadOrder(run *journalRun) (*runOrder, error) {
 	runSorterPool.Put(sorter)
 	order.dictionary.minShard, order.dictionary.maxShard = l.index.shard, l.index.shard
 	if run.wasSorted.Store(true); run.isFinal() {
-		run.order.setValue(l.getCache(), order, order.getMemorySize())
+		run.order.setValue(l.index.cache, order, order.getMemorySize())
 	} else {
 		run.order.Store(order) // The next query usually replaces this run, so it must not evict anything.
 	}

@@ -284,7 +284,7 @@ func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Ro
 	isEqual := func(a, b row.Record) bool { return bytes.Equal(a.Shape, b.Shape) && bytes.Equal(a.Values, b.Values) }
 	var text []byte
 	remaining, encoder := expected, new(row.JSONEncoder)
-	if err := FetchJSON(source, keys, 3, &text, func() bool {
+	if err := FetchJSON(source, keys, 3, &text, nil, func() bool {
 		if expectedText := encoder.Append(nil, 3, remaining[0]); !bytes.Equal(text, expectedText) {
 			t.Fatalf("fetched %s, expected %s", text, expectedText)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
 // Projection selects fields of rows.
@@ -55,7 +56,7 @@ func NewProjector(projection Projection) *Projector {
 // ProjectRows is like Fetch, but calls visit with the number of each row's projection. projected is nil unless the
 // number is new.
 func (p *Projector) ProjectRows(source Source, keys []row.Key, visit func(number int, projected *row.Row)) error {
-	find, dictionaries := source.newRowFinder(), map[*dictionary]*dictionaryProjection{}
+	find, dictionaries := source.newRowFinder(new(pacing.Pacer)), map[*dictionary]*dictionaryProjection{}
 	for index := range keys {
 		key := &keys[index]
 		reader, rowIndex, err := find.requireRow(key)

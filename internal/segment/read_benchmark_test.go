@@ -27,7 +27,7 @@ func (p *pageReader) readPage(b *testing.B, sources []Source, request ScanReques
 				p.keys = append(p.keys, match.Key)
 			}
 		}
-		requireNoError(b, FetchJSON(source, p.keys, 0, &p.text, func() bool { return true }))
+		requireNoError(b, FetchJSON(source, p.keys, 0, &p.text, nil, func() bool { return true }))
 	}
 	b.ReportMetric(float64(len(result.Matches)), "matches")
 	b.ReportMetric(float64(result.RowsScanned), "rows-scanned")

@@ -14,7 +14,7 @@ import (
 // Source is a sorted set of rows: a *Part, or the result of JournalIndex.GetPrefix.
 type Source interface {
 	addCursors(s *scanner, sourceIndex int)
-	newRowFinder() rowFinder
+	newRowFinder(pacer *pacing.Pacer) rowFinder
 }
 
 // ScanRequest selects rows. Every field but Range is optional.
