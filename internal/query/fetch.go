@@ -14,7 +14,7 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]
 	rows := make([][]byte, 0, len(hits))
 	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
 		pending := hits[len(rows):]
-		if text := pending[0].text; text != nil {
+		if text := pending[0].text; len(text) > 0 {
 			rows, byteCount = append(rows, text), byteCount+len(text)
 			continue
 		}

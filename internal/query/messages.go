@@ -58,7 +58,7 @@ type scanResponse struct {
 	Failures  sourceFailures
 	// IsStarved is set if the scan was long, and mostly waited for a core.
 	IsStarved bool
-	// Rows holds the JSON of the first matches of a lookup, which spares the round trip of a fetch.
+	// Rows parallels the Matches of a lookup, or is empty. It holds their JSON or nil, and spares the round trip of a fetch.
 	Rows [][]byte
 }
 

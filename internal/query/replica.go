@@ -146,14 +146,26 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
 }
 
-// fetchMatches returns the JSON of a prefix of matches. It leaves an error to the fetch of the remaining rows.
-func (s *session) fetchMatches(matches []segment.Match, sources []segment.Source, indexes []int) (rows [][]byte) {
-	for byteCount := 0; len(rows) < len(matches) && byteCount < maxLookupBytes; s.task.Yield() {
-		match, text := matches[len(rows)], make([]byte, 0, expectedRowBytes)
-		if segment.FetchJSON(sources[match.Source], []row.Key{match.Key}, s.names[indexes[match.Source]].Group, &text, nil, func() bool { return true }) != nil {
-			break
+// fetchMatches returns the JSON of each of matches, or nil after an error or maxLookupBytes. A fetch reads those rows.
+func (s *session) fetchMatches(matches []segment.Match, sources []segment.Source, indexes []int) [][]byte {
+	rows, isFetched := make([][]byte, len(matches)), make([]bool, len(matches))
+	var text []byte
+	for first, match := range matches {
+		if isFetched[first] || len(text) > maxLookupBytes {
+			continue
 		}
-		rows, byteCount = append(rows, text), byteCount+len(text)
+		var keys []row.Key
+		var rowIndexes []int
+		for index, other := range matches {
+			if other.Source == match.Source {
+				keys, rowIndexes, isFetched[index] = append(keys, other.Key), append(rowIndexes, index), true
+			}
+		}
+		start := len(text)
+		_ = segment.FetchJSON(sources[match.Source], keys, s.names[indexes[match.Source]].Group, &text, s.task.Yield, func() bool {
+			rows[rowIndexes[0]], rowIndexes, start = slices.Clip(text[start:]), rowIndexes[1:], len(text)
+			return len(text) <= maxLookupBytes
+		})
 	}
 	return rows
 }

@@ -16,6 +16,8 @@ type block struct {
 	originCodes []uint16
 	extents     []extent
 	decoded     []atomic.Pointer[column.Column]
+	// wasFetched is set once FetchJSON has read a row.
+	wasFetched atomic.Bool
 }
 
 // readColumnExtents reads the column directory that starts the header of the block f. It returns nil and sets

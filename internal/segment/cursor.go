@@ -218,7 +218,7 @@ func (c *cursor) updateBound(s *scanner) {
 		s.stats.BlocksSkipped++
 	}
 	c.isExhausted = true
-	c.reader.releaseColumns()
+	c.reader.pooled.release()
 }
 
 func (c *cursor) getMatchPosition() row.Position {

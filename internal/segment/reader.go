@@ -1,10 +1,8 @@
 package segment
 
 import (
-	"math/bits"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
@@ -30,17 +28,9 @@ type partReader struct {
 	isTransient bool
 	// isBlockPrivate is set if the current block is not in the cache, so that the next one can take its memory.
 	isBlockPrivate bool
-	// transientColumns holds the pooled columns that the reader has decoded from the current block.
-	transientColumns []transientColumn
+	// pooled holds the columns of the current block that a transient reader has decoded.
+	pooled pooledColumns
 }
-
-type transientColumn struct {
-	*column.Column
-	pool *sync.Pool
-}
-
-// columnPools holds columns by the bit length of their encoded size, so that their buffers suit the next use.
-var columnPools [33]sync.Pool
 
 func (r *partReader) getCacheKey(f *frame) cacheKey {
 	return cacheKey{contentHash: r.part.info.ContentHash, header: f.header}
@@ -85,7 +75,7 @@ func (r *partReader) loadBlock(blockIndex int) error {
 		return newCorruptError("part block at offset %d contradicts its bounds of %d rows from %d to %d",
 			f.header.offset, f.rowCount, f.minTime, f.maxTime)
 	}
-	r.releaseColumns()
+	r.pooled.release()
 	r.block, r.blockIndex, r.dictionary, r.isBlockPrivate = b, blockIndex, d, isPrivate
 	return nil
 }
@@ -137,18 +127,12 @@ func (r *partReader) loadColumn(columnIndex int) (values *column.Column, err err
 }
 
 // loadScannedColumn is loadColumn, except that a transient reader decodes into pooled memory. Its result is then valid
-// until releaseColumns, which a change of block calls.
+// until the block changes.
 func (r *partReader) loadScannedColumn(columnIndex int) (*column.Column, error) {
-	if !r.isTransient || r.block.decoded[columnIndex].Load() != nil {
-		return r.loadColumn(columnIndex)
+	if r.isTransient {
+		return r.pooled.loadColumn(r, columnIndex)
 	}
-	pool := &columnPools[bits.Len32(r.block.extents[columnIndex].size)]
-	values, _ := pool.Get().(*column.Column)
-	if values == nil {
-		values = new(column.Column)
-	}
-	r.transientColumns = append(r.transientColumns, transientColumn{values, pool})
-	return values, r.decodeColumn(columnIndex, values)
+	return r.loadColumn(columnIndex)
 }
 
 func (r *partReader) decodeColumn(columnIndex int, values *column.Column) error {
@@ -164,13 +148,6 @@ func (r *partReader) growBlock(size int) {
 	} else {
 		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, size)
 	}
-}
-
-func (r *partReader) releaseColumns() {
-	for _, values := range r.transientColumns {
-		values.pool.Put(values.Column)
-	}
-	r.transientColumns = slices.Delete(r.transientColumns, 0, len(r.transientColumns))
 }
 
 func (r *partReader) getOrigin(rowIndex int) *origin {
