@@ -42,8 +42,8 @@ type decoder struct {
 	// err fails the whole request.
 	err error
 	// rejection is why the current row is not stored. It can come from the row's resource, scope or metric.
-	rejection              error
-	sharedSize, mergedSize int
+	rejection                                         error
+	sharedSize, mergedSize, messageCount, numberCount int
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoder) }}

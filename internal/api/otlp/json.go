@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxTranscodedSize bounds the protobuf form of a JSON request. Only long lists of short numbers or of empty
-	// objects are larger in protobuf.
-	maxTranscodedSize = 128 << 20
+	// maxValueCount bounds the objects and scalars of a request. Each is at most 12 bytes larger in protobuf, so this
+	// also keeps every length within lengthSize.
+	maxValueCount = 1 << 23
 	// lengthSize is the size of every transcoded length: a padded varint, so that setting it moves no data.
 	lengthSize = 4
 	// maxMessageDepth is past the message depth of any value within row.MaxDepth: a level of a map takes three
@@ -27,7 +27,7 @@ const (
 	maxJSONDepth = 10000
 )
 
-var errTranscodedSize = failure.Errorf(failure.TooLarge, "JSON request exceeds the limit of %d bytes as protobuf", maxTranscodedSize)
+var errValueCount = failure.Errorf(failure.TooLarge, "request exceeds the limit of %d JSON values", maxValueCount)
 
 // transcoder converts OTLP/JSON to protobuf in one pass.
 type transcoder struct {
@@ -35,7 +35,8 @@ type transcoder struct {
 	tokens jsontext.Decoder
 	output []byte
 	// text holds the last string that had escapes.
-	text []byte
+	text       []byte
+	valueCount int
 }
 
 var transcoderPool = sync.Pool{New: func() any { return new(transcoder) }}
@@ -56,14 +57,14 @@ func (s *signal) decodeJSON(body []byte, request *row.Request) error {
 // transcode sets t.output. Concatenated objects, as in the files that the Collector writes, make one request.
 func (t *transcoder) transcode(schema *messageSchema, body []byte) error {
 	body = bytes.TrimRight(bytes.TrimPrefix(body, []byte("\uFEFF")), " \t\r\n")
-	t.input, t.output = *bytes.NewBuffer(body), t.output[:0] // jsontext reads a bytes.Buffer in place.
+	t.input, t.output, t.valueCount = *bytes.NewBuffer(body), t.output[:0], 0 // jsontext reads a bytes.Buffer in place.
 	t.tokens.Reset(&t.input, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
 	for t.tokens.InputOffset() < int64(len(body)) {
 		err := t.transcodeMessage(schema, 0)
 		_, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err)
 		switch {
 		case err == nil:
-		case errors.Is(err, errTranscodedSize):
+		case errors.Is(err, errValueCount):
 			return err
 		case t.tokens.StackDepth() >= maxJSONDepth:
 			return failure.Errorf(failure.InvalidRequest, "JSON nesting exceeds the limit of %d levels; for values, %d", maxJSONDepth, row.MaxDepth)
@@ -77,6 +78,9 @@ func (t *transcoder) transcode(schema *messageSchema, body []byte) error {
 }
 
 func (t *transcoder) transcodeMessage(schema *messageSchema, depth int) error {
+	if t.valueCount++; t.valueCount > maxValueCount {
+		return errValueCount
+	}
 	if depth > maxMessageDepth {
 		return t.tokens.SkipValue()
 	}
@@ -126,9 +130,6 @@ func (t *transcoder) transcodeValue(field *fieldSchema, depth int) (err error) {
 		err = t.transcodeMessage(field.message, depth+1)
 	} else {
 		err = t.transcodeScalar(field)
-	}
-	if len(t.output) > maxTranscodedSize {
-		return errTranscodedSize
 	}
 	if err == nil && field.wireType == protowire.BytesType {
 		length := uint32(len(t.output) - start)

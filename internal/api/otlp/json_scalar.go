@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/big"
 	"math/bits"
 	"strconv"
 	"unicode/utf8"
@@ -18,13 +17,20 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// maxNumberSize bounds the text of an integer that has a fraction or an exponent.
-const maxNumberSize = 64
+const (
+	// maxNumberSize bounds the text of an integer that has a fraction or an exponent.
+	maxNumberSize = 64
+	// maxTrailingZeros is the longest run of zeros that ends a 64-bit integer.
+	maxTrailingZeros = "0000000000000000000"
+)
 
 var errScalarType = errors.New("JSON type does not match")
 
 // transcodeScalar appends the payload of a field that is not a message.
 func (t *transcoder) transcodeScalar(field *fieldSchema) error {
+	if t.valueCount++; t.valueCount > maxValueCount {
+		return errValueCount
+	}
 	if kind := t.tokens.PeekKind(); kind == '{' || kind == '[' {
 		return fmt.Errorf("found %s, expected %s", kind, describeType(field))
 	}
@@ -72,29 +78,26 @@ func (t *transcoder) unquote(value jsontext.Value) []byte {
 		return content
 	}
 	// The syntax is validated, so AppendUnquote fails only for an unpaired surrogate, which it replaces with U+FFFD.
-	// It would replace invalid UTF-8 too, so it gets only the valid runs.
+	// It would replace invalid UTF-8 too, so it then gets only the ASCII runs that start with an escape.
 	if utf8.Valid(content) {
 		t.text, _ = jsontext.AppendUnquote(t.text[:0], value)
 		return t.text
 	}
 	t.text = t.text[:0]
-	for run := []byte{'"'}; len(content) > 0; {
-		character, size := utf8.DecodeRune(content)
-		isInvalid := character == utf8.RuneError && size == 1
-		if !isInvalid {
-			run = append(run, content[:size]...)
+	for quoted := []byte{'"'}; ; {
+		start := bytes.IndexByte(content, '\\')
+		if start < 0 {
+			t.text = append(t.text, content...)
+			return t.text
 		}
-		if isInvalid || size == len(content) {
-			run = append(run, '"')
-			t.text, _ = jsontext.AppendUnquote(t.text, run)
-			run = run[:1]
+		end := start
+		for end < len(content) && content[end] < utf8.RuneSelf {
+			end++
 		}
-		if isInvalid {
-			t.text = append(t.text, content[0])
-		}
-		content = content[size:]
+		quoted = append(append(quoted[:1], content[start:end]...), '"')
+		t.text, _ = jsontext.AppendUnquote(append(t.text, content[:start]...), quoted)
+		content = content[end:]
 	}
-	return t.text
 }
 
 // appendBase64 decodes the standard or the URL alphabet, with or without padding.
@@ -136,7 +139,7 @@ func parseNumber(field *fieldSchema, text []byte) (uint64, error) {
 		}
 	}
 	if bytes.ContainsAny(text, ".eE") {
-		text = expandInteger(text)
+		text = expandInteger(make([]byte, 0, maxNumberSize), text)
 	}
 	bitSize := bits.Len64(field.scalarMask)
 	if field.valueType == typeUint || field.valueType == typeTime {
@@ -149,14 +152,25 @@ func parseNumber(field *fieldSchema, text []byte) (uint64, error) {
 	return uint64(number), err
 }
 
-// expandInteger rewrites an integer such as 1.5e3 in plain digits, exactly. It returns nil for any other text.
-func expandInteger(text []byte) []byte {
-	// ParseFloat comes first because a huge exponent is expensive for big.Rat.
+// expandInteger rewrites an integer such as 1.5e3 in plain digits, exactly, into the empty buffer. For any other text
+// the result is not an integer. big.Rat would take 1 µs for each number.
+func expandInteger(buffer, text []byte) []byte {
 	if _, err := strconv.ParseFloat(string(text), 64); err != nil || len(text) > maxNumberSize {
 		return nil
 	}
-	if number, ok := new(big.Rat).SetString(string(text)); ok && number.IsInt() {
-		return number.Num().Append(nil, 10)
+	var exponent int64
+	if index := bytes.IndexAny(text, "eE"); index >= 0 {
+		exponent, _ = strconv.ParseInt(string(text[index+1:]), 10, 32) // The syntax is valid, and an overflow saturates.
+		text = text[:index]
 	}
-	return nil
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	digits := bytes.TrimRight(append(append(buffer, whole...), fraction...), "0")
+	switch zeroCount := exponent + int64(len(whole)-len(digits)); {
+	case len(bytes.TrimLeft(digits, "+-")) == 0:
+		return append(buffer, '0')
+	case zeroCount < 0 || zeroCount > int64(len(maxTrailingZeros)):
+		return nil
+	default:
+		return append(digits, maxTrailingZeros[:zeroCount]...)
+	}
 }

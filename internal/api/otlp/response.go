@@ -36,10 +36,12 @@ const (
 
 // permanentCodes maps the failures that a client must not retry. ResourceExhausted is retried only with RetryInfo.
 var permanentCodes = map[failure.Code]codes.Code{
-	failure.InvalidRequest:  codes.InvalidArgument,
-	failure.Unauthenticated: codes.Unauthenticated,
-	failure.Forbidden:       codes.PermissionDenied,
-	failure.TooLarge:        codes.ResourceExhausted,
+	failure.InvalidRequest:   codes.InvalidArgument,
+	failure.Unauthenticated:  codes.Unauthenticated,
+	failure.Forbidden:        codes.PermissionDenied,
+	failure.NotFound:         codes.Unimplemented,
+	failure.MethodNotAllowed: codes.Unimplemented,
+	failure.TooLarge:         codes.ResourceExhausted,
 }
 
 // GetStatus converts err to the google.rpc.Status of an OTLP response. Any failure that is not the request's fault

@@ -241,6 +241,10 @@ func (d *decoder) appendElement(dst []byte, field *fieldSchema, scalar uint64, p
 // appendPacked appends each number of a packed list as an element.
 func (d *decoder) appendPacked(dst []byte, field *fieldSchema, packed []byte) []byte {
 	for len(packed) > 0 && d.checkSize(len(dst)) {
+		if d.numberCount++; d.numberCount > maxNumberCount {
+			d.fail(errNumberCount)
+			break
+		}
 		scalar, size := parseScalar(packed, field.wireType)
 		if size < 0 {
 			d.failMalformed("%s has a truncated or invalid number", field.getName())

@@ -9,9 +9,21 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 )
 
-// maxMergedSize bounds the bytes copied in one request to merge repeated occurrences of singular message fields.
-// Merges can nest, so the body size alone does not bound them.
-const maxMergedSize = 64 << 20
+const (
+	// maxMergedSize bounds the bytes copied in one request to merge repeated occurrences of singular message fields.
+	// Merges can nest, so the body size alone does not bound them.
+	maxMergedSize = 64 << 20
+	// maxMessageCount bounds the calls of scan in one request. An empty message has 2 bytes and costs nearly as much
+	// as a full one. Attributes with one key and one value need no scan.
+	maxMessageCount = 1 << 22
+	// maxNumberCount bounds the numbers in the lists of one request. One byte of a packed list is stored as three.
+	maxNumberCount = 1 << 24
+)
+
+var (
+	errMessageCount = failure.Errorf(failure.TooLarge, "request exceeds the limit of %d protobuf messages", maxMessageCount)
+	errNumberCount  = failure.Errorf(failure.TooLarge, "request exceeds the limit of %d bucket counts and bounds", maxNumberCount)
+)
 
 // message indexes the fields of one encoded message by number, which makes their order on the wire irrelevant.
 type message struct {
@@ -85,6 +97,10 @@ func parseScalar(data []byte, wireType protowire.Type) (scalar uint64, size int)
 // member of a oneof replaces the others. After an error, m has no fields.
 func (d *decoder) scan(m *message, schema *messageSchema, data []byte) {
 	m.schema, m.data = schema, data
+	if d.messageCount++; d.messageCount > maxMessageCount {
+		d.fail(errMessageCount)
+		return
+	}
 	var present, duplicated fieldSet
 	for offset := 0; offset < len(data); {
 		tag, scalar, start, end := parseField(data, offset)
@@ -126,7 +142,7 @@ func (d *decoder) getPayload(m *message, number protowire.Number) []byte {
 // No known encoder needs it, so it may allocate.
 func (d *decoder) mergeOccurrences(m *message, number protowire.Number) []byte {
 	var merged []byte
-	for occurrences := m.iterate(number); occurrences.next(); {
+	for occurrences := m.iterate(number); d.err == nil && occurrences.next(); {
 		if d.mergedSize += len(occurrences.payload); d.mergedSize > maxMergedSize {
 			d.fail(failure.Errorf(failure.TooLarge, "repeated occurrences of singular fields exceed the limit of %d bytes", maxMergedSize))
 			return nil
