@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/tap"
 
-	"github.com/tovana/tollway/internal/api/native"
 	"github.com/tovana/tollway/internal/api/otlp"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/security"
@@ -36,8 +35,6 @@ var routeRoles = map[string]security.Role{
 	"/api/v1/count":   security.RoleRead,
 	"/api/v1/tail":    security.RoleRead,
 	"/api/v1/catalog": security.RoleRead,
-	"/api/v1/context": security.RoleRead,
-	"/api/v1/fields":  security.RoleRead,
 	"/loki/api/v1/":   security.RoleRead,
 	"/metrics":        security.RoleRead,
 }
@@ -63,14 +60,11 @@ func (a accessControl) protectHTTP(next http.Handler) http.Handler {
 			// A Basic challenge would make browsers store the token and add it to the requests of other pages.
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
-		switch {
-		case err == nil:
-			next.ServeHTTP(w, r)
-		case strings.HasPrefix(pattern, "/v1/"):
-			otlp.WriteHTTPError(w, r, err)
-		default:
-			native.WriteError(w, err)
+		if err != nil {
+			writeError(w, r, err)
+			return
 		}
+		next.ServeHTTP(w, r)
 	})
 }
 
@@ -98,7 +92,7 @@ func (a accessControl) getGRPCOptions() []grpc.ServerOption {
 		return nil
 	}
 	return []grpc.ServerOption{
-		grpc.Creds(credentials.NewTLS(a.secrets.NewServerConfig("h2"))), grpc.ConnectionTimeout(headerTimeout),
+		grpc.Creds(credentials.NewTLS(a.secrets.NewServerConfig("h2"))),
 		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			role := security.RoleAdmin
 			if strings.HasPrefix(call.FullMethodName, "/opentelemetry.proto.collector.") {

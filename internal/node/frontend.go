@@ -30,12 +30,14 @@ const (
 	headerTimeout         = 10 * time.Second
 	bodyTimeout           = 2 * time.Minute
 	idleTimeout           = 5 * time.Minute
+	// responseTimeout counts from the request's header. It applies to the handlers that set no deadline of their own.
+	responseTimeout = 10 * time.Minute
 	// drainTimeout bounds the wait for running requests when the node stops.
 	drainTimeout = 2 * time.Second
 )
 
 // frontend owns the listeners for clients. They open first, so that a busy port fails at once and a starting node
-// answers 503.
+// answers 503. It completes no gRPC handshake until it has joined, so that a client with several addresses avoids it.
 type frontend struct {
 	node         *node
 	access       accessControl
@@ -62,7 +64,11 @@ func (n *node) startFrontend() (*frontend, error) {
 	}
 	access := accessControl{secrets: n.Secrets, isLoopback: isLoopback(cmp.Or(n.BindHost, n.HTTPAddress))}
 	f := &frontend{node: n, access: access, mux: http.NewServeMux(), grpcListener: grpcListener}
-	f.mux.Handle("/", native.Handler(f.handleUnknownRoute))
+	f.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if err := f.handleUnknownRoute(w, r); err != nil {
+			writeError(w, r, err)
+		}
+	})
 	ui.Register(f.mux)
 	f.mux.Handle("GET /readyz", native.Handler(func(w http.ResponseWriter, _ *http.Request) error {
 		if !n.isReady.Load() {
@@ -76,7 +82,8 @@ func (n *node) startFrontend() (*frontend, error) {
 	f.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	f.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	f.httpServer = &http.Server{
-		Handler: n.instrumentHTTP(access.protectHTTP(f.mux)), ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, IdleTimeout: idleTimeout,
+		Handler:           n.instrumentHTTP(access.protectHTTP(f.mux)),
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			limitUnsentBytes(connection)
 			return ctx
@@ -85,6 +92,15 @@ func (n *node) startFrontend() (*frontend, error) {
 	}
 	f.servers.Go(func() { _ = f.httpServer.Serve(httpListener) }) // It returns when the server is closed.
 	return f, nil
+}
+
+// writeError answers in the error format of the request's protocol. OTLP has the paths /v1/ and /v1development/.
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	if strings.HasPrefix(r.URL.Path, "/v1") {
+		otlp.WriteHTTPError(w, r, err)
+	} else {
+		native.WriteError(w, err)
+	}
 }
 
 // handleUnknownRoute answers the requests that no other pattern matches.
@@ -115,7 +131,7 @@ func (f *frontend) activate(api *native.Server) {
 	loki.Register(f.mux, api)
 	otlp.RegisterHTTP(f.mux, api.Writer)
 	f.isActive.Store(true)
-	f.grpcServer = otlp.NewGRPCServer(api.Writer, f.access.getGRPCOptions()...)
+	f.grpcServer = otlp.NewGRPCServer(api.Writer, append(f.access.getGRPCOptions(), grpc.ConnectionTimeout(headerTimeout))...)
 	f.servers.Go(func() { _ = f.grpcServer.Serve(f.grpcListener) }) // It returns when the server is stopped.
 }
 

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/rpc/memnet"
+)
+
+// startTestFrontend returns the frontend of a node that has not joined, and a function that connects to its addresses.
+func startTestFrontend(t *testing.T) (*frontend, func(address string) net.Conn) {
+	network := memnet.New(1).Host("node")
+	f, err := (&node{
+		Config:      Config{HTTPAddress: "node:1", GRPCAddress: "node:2", Logger: slog.New(slog.DiscardHandler)},
+		Environment: Environment{ClientNetwork: network}, registry: prometheus.NewRegistry(),
+	}).startFrontend()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.close)
+	return f, func(address string) net.Conn {
+		connection, err := network.Dial(t.Context(), address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+}
+
+// OTLP requires a google.rpc.Status in the request's encoding as the body of every 4xx and 5xx response.
+func TestOTLPErrorsOfTheFrontendAreStatusMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, dial := startTestFrontend(t)
+		transport := &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) { return dial(address), nil }}
+		expectStatus := func(method, path, origin string, expected int) {
+			t.Helper()
+			for mediaType, unmarshal := range map[string]func([]byte, proto.Message) error{
+				"application/x-protobuf": proto.Unmarshal, "application/json": protojson.Unmarshal,
+			} {
+				request, _ := http.NewRequestWithContext(t.Context(), method, "http://node:1"+path, nil)
+				request.Header = http.Header{"Content-Type": {mediaType}, "Origin": {origin}}
+				response, err := transport.RoundTrip(request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				body, _ := io.ReadAll(response.Body) // A truncated body fails below.
+				response.Body.Close()
+				var message status.Status
+				if err := unmarshal(body, &message); err != nil || message.GetMessage() == "" || response.StatusCode != expected ||
+					response.Header.Get("Content-Type") != mediaType || (response.Header.Get("Retry-After") != "") != (expected == http.StatusServiceUnavailable) {
+					t.Errorf("%s %s gave %d, %v and %q (%v), expected %d with a Status", method, path, response.StatusCode, response.Header, body, err, expected)
+				}
+			}
+		}
+		expectStatus(http.MethodPost, "/v1/logs", "", http.StatusServiceUnavailable)
+		f.activate(&native.Server{})
+		expectStatus(http.MethodPost, "/v1/traces", "https://other.example", http.StatusForbidden)
+		expectStatus(http.MethodPut, "/v1/metrics", "", http.StatusMethodNotAllowed)
+		expectStatus(http.MethodPost, "/v1development/profiles", "", http.StatusNotFound)
+	})
+}
+
+func TestStalledClientsAreDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, dial := startTestFrontend(t)
+		f.activate(&native.Server{})
+		for _, address := range []string{"node:1", "node:2"} {
+			startTime := time.Now()
+			if _, _ = io.ReadAll(dial(address)); time.Since(startTime) > headerTimeout+time.Second {
+				t.Errorf("%s kept a silent client for %s, expected %s", address, time.Since(startTime), headerTimeout)
+			}
+		}
+
+		writeErrors := make(chan error, 1)
+		f.mux.HandleFunc("GET /large", func(w http.ResponseWriter, _ *http.Request) {
+			_, err := io.WriteString(w, strings.Repeat("x", 32<<20))
+			writeErrors <- err
+		})
+		_, _ = io.WriteString(dial("node:1"), "GET /large HTTP/1.1\r\nHost: node\r\n\r\n")
+		select {
+		case err := <-writeErrors:
+			if err == nil {
+				t.Error("the network buffered the whole response")
+			}
+		case <-time.After(responseTimeout + time.Second):
+			t.Errorf("a client that does not read was still connected after %s", responseTimeout)
+		}
+	})
+}
