@@ -17,6 +17,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/tovana/tollway/internal/vfs"
 )
 
 const (
@@ -50,9 +52,6 @@ func Generate(directory string, hosts []string, validity time.Duration) error {
 	}
 	if validity <= 0 || validity > caValidity {
 		return fmt.Errorf("validity is %s, expected more than 0s and at most %s", validity, caValidity)
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
 	}
 	authority, err := loadOrCreateAuthority(directory)
 	if err != nil {
@@ -100,9 +99,19 @@ func loadOrCreateAuthority(directory string) (authority tls.Certificate, err err
 		return authority, fmt.Errorf("load %s: %w", keyPath, err)
 	}
 	if isAbsent(certificatePath) {
-		err = writePrivateFile(certificatePath, encodeCertificate(authority.Leaf.Raw))
+		if err := writePrivateFile(certificatePath, encodeCertificate(authority.Leaf.Raw)); err != nil {
+			return authority, err
+		}
 	}
-	return authority, err
+	// An expired or foreign CA must not replace certificates that work.
+	roots, err := ReadCAFile(certificatePath)
+	if err == nil {
+		_, err = authority.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+	}
+	if err != nil {
+		return authority, fmt.Errorf("check %s against %s: %w", keyPath, certificatePath, err)
+	}
+	return authority, nil
 }
 
 // issueCertificate returns a new key and its certificate as PEM. Without an authority, the certificate is self-signed.
@@ -134,10 +143,12 @@ func isAbsent(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// writePrivateFile replaces path by a rename, so that a node never reloads a partial file.
+// writePrivateFile replaces path atomically and durably: a node never reloads a partial file, and a power loss never
+// leaves an empty key. It creates the directory if that is absent.
 func writePrivateFile(path string, data []byte) error {
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
+	directory, err := vfs.NewPrivateOS(filepath.Dir(path))
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	return vfs.WriteFileAtomically(directory, filepath.Base(path), data)
 }

@@ -145,6 +145,13 @@ func TestGenerateRefusesBadInput(t *testing.T) {
 	checkError(t, Generate(directory, nil, time.Hour), "would refuse a new CA")
 }
 
+func TestForeignCAKeyReplacesNoCertificate(t *testing.T) {
+	secrets := newSecrets(t)
+	requireSuccess(t, os.Rename(GetCAKeyPath(newSecrets(t).directory), GetCAKeyPath(secrets.directory)))
+	checkError(t, Generate(secrets.directory, nil, time.Hour), "unknown authority")
+	requireSuccess(t, secrets.Reload())
+}
+
 func TestAuthorize(t *testing.T) {
 	secrets := newSecrets(t)
 	secrets.writeFile(t, "read.token", byteOrderMark+secrets.readFile(t, "read.token")+"\r\n"+extraToken+"\r\n")

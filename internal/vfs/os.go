@@ -7,10 +7,19 @@ import (
 	"slices"
 )
 
-type osFS struct{ root string }
+type osFS struct {
+	root string
+	// permissions limits those of new files and directories, as the umask does.
+	permissions os.FileMode
+}
 
 // NewOS returns the operating system's directory tree at root, which it creates if absent.
-func NewOS(root string) (FS, error) {
+func NewOS(root string) (FS, error) { return newOS(root, 0o777) }
+
+// NewPrivateOS is like NewOS, but only the owner can access the files and directories that it creates.
+func NewPrivateOS(root string) (FS, error) { return newOS(root, 0o700) }
+
+func newOS(root string, permissions os.FileMode) (FS, error) {
 	root, err := filepath.Abs(root)
 	if err != nil {
 		return nil, err
@@ -22,16 +31,17 @@ func NewOS(root string) (FS, error) {
 		}
 		existing = filepath.Dir(existing)
 	}
-	if err := makeDirectoryBelow(existing, root); err != nil {
+	o := osFS{root, permissions}
+	if err := o.makeDirectoryBelow(existing, root); err != nil {
 		return nil, err
 	}
-	return osFS{root}, nil
+	return o, nil
 }
 
 func (o osFS) resolvePath(name string) string { return filepath.Join(o.root, name) }
 
 func (o osFS) openFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(o.resolvePath(name), os.O_RDWR|flags, 0o666)
+	file, err := os.OpenFile(o.resolvePath(name), os.O_RDWR|flags, o.permissions&0o666)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +59,7 @@ func (o osFS) Rename(oldName, newName string) error {
 }
 
 func (o osFS) MakeDirectory(name string) error {
-	return makeDirectoryBelow(o.root, o.resolvePath(name))
+	return o.makeDirectoryBelow(o.root, o.resolvePath(name))
 }
 
 func (o osFS) List(directory string) ([]string, error) {
@@ -69,8 +79,8 @@ func (o osFS) GetFreeBytes() (int64, error) { return getFreeBytes(o.root) }
 
 // makeDirectoryBelow creates directory and syncs its parents up to ancestor. It syncs existing entries too, because
 // the process that created them may have been killed before its own sync.
-func makeDirectoryBelow(ancestor, directory string) error {
-	if err := os.MkdirAll(directory, 0o777); err != nil {
+func (o osFS) makeDirectoryBelow(ancestor, directory string) error {
+	if err := os.MkdirAll(directory, o.permissions); err != nil {
 		return err
 	}
 	for len(directory) > len(ancestor) {
