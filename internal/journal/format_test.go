@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -15,13 +17,14 @@ import (
 
 const (
 	testShard        = 7
+	testSalt         = 5
 	testFile  fileID = 1<<fileCounterBits + 1
 )
 
 // encodeTestFile returns a file that is within its checkpoint. It has two runs of testShard, with three records in
 // all, and between them one of another shard.
 func encodeTestFile() []byte {
-	file := &logFile{id: testFile, salt: 5}
+	file := &logFile{id: testFile, salt: testSalt}
 	content := bytes.Clone(file.encodeHeader(0))
 	for _, header := range []runHeader{{testShard, 0, 2, 0}, {testShard + 1, 0, 1, 0}, {testShard, 2, 3, 0}} {
 		start := len(content)
@@ -56,48 +59,60 @@ func recoverTestFile(fileSystem vfs.FS, id fileID) (shards map[row.ShardID]*reco
 	return found.shards, isWhole, err
 }
 
+// readWholeShards returns the records of each shard that recovery takes for complete and undamaged.
+func readWholeShards(t *testing.T, id fileID, content []byte) map[row.ShardID][]byte {
+	shards, isWhole, err := recoverTestFile(storeTestFile(t, id, content), id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	records := map[row.ShardID][]byte{}
+	for shard, found := range shards {
+		if !isWhole || found.getLength() < found.knownLength || len(found.damaged) > 0 {
+			continue
+		}
+		records[shard] = nil
+		for offset, at := range found.locations {
+			size := found.getStartByte(uint32(offset+1)) - found.getStartByte(uint32(offset))
+			records[shard] = append(records[shard], content[at.startByte:at.startByte+size]...)
+		}
+	}
+	return records
+}
+
 func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
 	original := encodeTestFile()
-	countWholeShards := func(id fileID, content []byte) (count int) {
-		shards, isWhole, err := recoverTestFile(storeTestFile(t, id, content), id)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for shardID, length := range map[row.ShardID]uint32{testShard: 3, testShard + 1: 1} {
-			if found := shards[shardID]; isWhole && found.getLength() >= found.knownLength && len(found.damaged) == 0 {
-				if count++; found.getLength() != length {
-					t.Errorf("shard %d counts as whole with %d records, expected %d", shardID, found.getLength(), length)
-				}
-			}
-		}
-		return count
+	// recordOwners has the shard of each byte of a record, and 0 for each byte of a header.
+	recordOwners, intact := make([]row.ShardID, len(original)), map[row.ShardID][]byte{}
+	var runStarts []int
+	for start := fileHeaderSize; start < len(original); {
+		header, _ := parseRunHeader(original[start:], testSalt)
+		runStarts, start = append(runStarts, start), start+runHeaderSize
+		intact[header.shard] = append(intact[header.shard], original[start:start+header.size]...)
+		start += copy(recordOwners[start:], slices.Repeat([]row.ShardID{header.shard}, header.size))
 	}
-	if countWholeShards(testFile, original) != 2 || countWholeShards(testFile+1, original) != 0 {
-		t.Error("expected the file to be whole under its own ID only")
+	expectWhole := func(change string, position int, content []byte, expected map[row.ShardID][]byte) {
+		t.Helper()
+		if actual := readWholeShards(t, testFile, content); !maps.EqualFunc(actual, expected, bytes.Equal) {
+			t.Errorf("%s at byte %d leaves the whole shards %x, expected %x", change, position, actual, expected)
+		}
 	}
-	runEnd := 0 // of the latest run header
+	expectWhole("no change", 0, original, intact)
+	if len(intact) != 2 || len(readWholeShards(t, testFile+1, original)) != 0 {
+		t.Error("expected two shards that are whole only under the file's own ID")
+	}
 	for position := range original {
-		if _, isRun := parseRunHeader(original[position:], 5); isRun {
-			runEnd = position + runHeaderSize
-		}
-		expectedCount := 1 // A damaged record affects only its own shard.
-		if position < max(fileHeaderSize, runEnd) {
-			expectedCount = 2 // The other slot, or the records, have the same information.
-		}
-		flipped := bytes.Clone(original)
+		// A damaged record affects only its own shard. The other slot, or the records, replace a damaged header.
+		flipped, expected := bytes.Clone(original), maps.Clone(intact)
 		flipped[position] ^= 1
-		if countWholeShards(testFile, flipped) != expectedCount {
-			t.Errorf("a flip at byte %d was misjudged", position)
-		}
-		if countWholeShards(testFile, original[:position]) != 0 {
-			t.Errorf("a truncation at byte %d was misjudged", position)
-		}
-		// Zeros from a run header through its first record hide which shard was there.
-		copy(flipped, original)
-		clear(flipped[position:min(position+runHeaderSize+1, len(flipped))])
-		if position == runEnd-runHeaderSize && countWholeShards(testFile, flipped) != 0 {
-			t.Errorf("zeros at byte %d were misjudged", position)
-		}
+		delete(expected, recordOwners[position])
+		expectWhole("a flip", position, flipped, expected)
+		expectWhole("a truncation", position, original[:position], nil)
+	}
+	for _, start := range runStarts {
+		// Zeros from a run header into its first record hide which shard was there.
+		zeroed := bytes.Clone(original)
+		clear(zeroed[start : start+runHeaderSize+1])
+		expectWhole("zeroing", start, zeroed, nil)
 	}
 }
 

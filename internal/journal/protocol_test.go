@@ -2,6 +2,7 @@ package journal_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,12 +24,19 @@ func TestAppendReadAndSeal(t *testing.T) {
 		}
 		f.expectFrontier(6)
 		f.expectSeal(6, false)
+		// Each batch is one run. The first is small, so its write adds zeros, which the second overwrites; the same holds
+		// for the fourth and fifth. Only the zeros behind the last remain.
+		const runHeaderSize, fillSize = 24, 256 << 10
+		expectedSize := int64(journal.FileHeaderSize + fillSize)
+		for _, batch := range f.batches {
+			expectedSize += int64(runHeaderSize + journal.RecordHeaderSize + len(batch))
+		}
 		for _, id := range allNodes {
 			f.expectCode(f.readLocal(id, 6), "")
 			f.expectCode(f.readLocal(id, 7), failure.Missing)
 			f.expectCode(f.readShard(f.Nodes[id].Client, 6), "")
-			if usage := f.Nodes[id].Store.GetUsage(); usage != (journal.Usage{Bytes: f.getLogSize(id)}) {
-				f.Errorf("usage of node %d is %+v, expected %d bytes", id, usage, f.getLogSize(id))
+			if usage := f.Nodes[id].Store.GetUsage(); usage != (journal.Usage{Bytes: expectedSize}) || f.getLogSize(id) != expectedSize {
+				f.Errorf("node %d has the usage %+v and files of %d bytes, expected %d", id, usage, f.getLogSize(id), expectedSize)
 			}
 		}
 		f.expectCode(f.tryAppend(1), failure.Fenced)
@@ -267,8 +275,8 @@ func TestReconcileCreatesAndDeletes(t *testing.T) {
 		_, err := f.Client.FenceReplica(f.Context(), followerA, f.shard)
 		f.expectCode(err, failure.Fenced)
 		f.expectCode(f.readLocal(followerA, 1), failure.Missing)
-		if names := f.listLogFiles(followerA); len(names) != 0 {
-			f.Errorf("files after late messages are %v, expected none", names)
+		if names, _ := node.FS.List("journals"); !slices.Equal(names, []string{"manifest", "shards"}) {
+			f.Errorf("files after late messages are %v, expected only the manifest and the shard list", names)
 		}
 	})
 }
