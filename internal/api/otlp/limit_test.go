@@ -98,8 +98,8 @@ func TestElementCountLimits(t *testing.T) {
 }
 
 func TestExpandIntegerMatchesRationalArithmetic(t *testing.T) {
-	for _, mantissa := range strings.Fields("0 -0.0 1 -1 10 1.0 1.5 0.015 -120.500 .5 5. 9.223372036854775807 -9.223372036854775808 1.2.3 .-5 . -") {
-		for _, exponent := range strings.Fields(". e e0 e1 E+2 e3 e-1 e-2 e18 e19 e21 e-400 e1.0") {
+	for mantissa := range strings.FieldsSeq("0 -0.0 1 -1 10 1.0 1.5 0.015 -120.500 .5 5. 9.223372036854775807 -9.223372036854775808 1.2.3 .-5 . -") {
+		for exponent := range strings.FieldsSeq(". e e0 e1 E+2 e3 e-1 e-2 e18 e19 e21 e-400 e1.0") {
 			text, expected, actual := mantissa+exponent, "an error", "an error"
 			if number, ok := new(big.Rat).SetString(text); ok && number.IsInt() && number.Num().IsInt64() {
 				expected = number.Num().String()
