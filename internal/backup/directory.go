@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment"
 	"github.com/tovana/tollway/internal/vfs"
@@ -95,8 +96,8 @@ func readManifest(directory fileReader) (*Manifest, error) {
 	if err := json.Unmarshal(encoded, &envelope); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", manifestName, err)
 	}
-	if envelope.Version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", manifestName, envelope.Version, formatVersion)
+	if err := failure.CheckVersion(manifestName, envelope.Version, formatVersion); err != nil {
+		return nil, err
 	}
 	if checksum := getChecksum(envelope.Content); checksum != envelope.SHA256 {
 		return nil, fmt.Errorf("%s is damaged: its content has the SHA-256 %s, expected %.64q", manifestName, checksum, envelope.SHA256)
@@ -131,7 +132,9 @@ func readPartFile(directory fileReader, info catalog.PartInfo) ([]byte, error) {
 	if err == nil {
 		err = segment.CheckHashes(bytes.NewReader(content), info)
 	}
-	if err != nil {
+	if errors.Is(err, failure.ErrUnknownVersion) {
+		return nil, fmt.Errorf("%s: %w", getPartPath(info), err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is missing or damaged: %w", getPartPath(info), err)
 	}
 	return content, nil

@@ -65,8 +65,8 @@ func decodeFileStart(file []byte) (snapshot, int, error) {
 	if len(file) < fileHeaderSize || string(file[:4]) != fileMagic || le.Uint32(file[8:]) != computeChecksum(file[:8]) {
 		return snapshot{}, 0, failure.Errorf(failure.Corrupt, "invalid file header at offset 0")
 	}
-	if version := le.Uint32(file[4:]); version != fileVersion {
-		return snapshot{}, 0, fmt.Errorf("format version is %d, expected %d", version, fileVersion)
+	if err := failure.CheckVersion("header", le.Uint32(file[4:]), fileVersion); err != nil {
+		return snapshot{}, 0, err
 	}
 	payload := parseFrame(file, fileHeaderSize)
 	if payload == nil {

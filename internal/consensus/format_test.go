@@ -1,12 +1,16 @@
 package consensus
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/vfs"
+	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
 // encodeTestFile returns a snapshot at index 7, then three records with one entry each, and the end offset of each frame.
@@ -45,10 +49,16 @@ func TestEveryFlippedByteIsDetected(t *testing.T) {
 	}
 }
 
-func TestUnknownVersionIsNotCorrupt(t *testing.T) {
-	header := le.AppendUint32([]byte(fileMagic), fileVersion+1)
-	_, _, err := decodeFile(le.AppendUint32(header, computeChecksum(header)))
-	expectCode(t, err, failure.Unavailable)
+func TestUnknownVersionIsRefusedAndKept(t *testing.T) {
+	header, disk := le.AppendUint32([]byte(fileMagic), fileVersion+1), memfs.New()
+	header = le.AppendUint32(header, computeChecksum(header))
+	if err := errors.Join(disk.MakeDirectory(directoryName), vfs.WriteFileAtomically(disk, logName, header)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := openStorage(disk, []string{"a", "b", "c"}, slog.New(slog.DiscardHandler))
+	if content, _ := vfs.ReadFile(disk, logName); !errors.Is(err, failure.ErrUnknownVersion) || !slices.Equal(content, header) {
+		t.Errorf("error is %v and the log is %x, expected an unknown version and %x", err, content, header)
+	}
 }
 
 // FuzzDecodeFile puts the input in valid frames, so that it reaches the decoders behind the checksums.

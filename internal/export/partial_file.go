@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
@@ -94,9 +95,11 @@ func (f *partialFile) loadCheckpoint() error {
 		return err
 	}
 	var stored checkpoint
-	switch {
-	case json.Unmarshal(content, &stored) != nil || stored.Version != checkpointVersion || stored.Checksum != stored.computeChecksum():
-		err = errors.New("it is damaged or of another version")
+	switch decodeErr := json.Unmarshal(content, &stored); {
+	case stored.Version != 0 && stored.Version != checkpointVersion:
+		err = failure.CheckVersion("it", stored.Version, checkpointVersion)
+	case decodeErr != nil || stored.Checksum != stored.computeChecksum():
+		err = errors.New("it is damaged")
 	case stored.Arguments != f.Arguments || stored.Format != f.Format:
 		err = fmt.Errorf("it is of a %s export of %s", stored.Format, stored.Arguments)
 	case partial.Size() < stored.Size:

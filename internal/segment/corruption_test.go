@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -62,6 +63,21 @@ func TestAnotherFileIsCorrupt(t *testing.T) {
 	other, _ := buildSmallPart(t, 2)
 	_, err := OpenPart(bytes.NewReader(other.file), part.info, nil)
 	requireCorrupt(t, err, "OpenPart")
+}
+
+func TestUnknownVersionIsNotCorrupt(t *testing.T) {
+	part, _ := buildSmallPart(t, 1)
+	end := len(part.file) - footerSize
+	index := part.file[end-int(binary.LittleEndian.Uint32(part.file[end:])) : end]
+	part.file[len(fileHeader)-1]++
+	index[0]++
+	part.info.MetadataHash = xxh3.Hash(index)
+	_, openErr := OpenPart(bytes.NewReader(part.file), part.info, nil)
+	for _, err := range []error{openErr, CheckHashes(bytes.NewReader(part.file), part.info)} {
+		if !errors.Is(err, failure.ErrUnknownVersion) || failure.GetCode(err) == failure.Corrupt {
+			t.Errorf("error is %v, expected an unknown version", err)
+		}
+	}
 }
 
 func TestCacheSeparatesParts(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/segment/column"
 )
 
@@ -34,8 +35,10 @@ type blockFrame struct {
 // every frame header instead and returns a degraded part. cache may be nil.
 func OpenPart(file io.ReaderAt, info catalog.PartInfo, cache *Cache) (*Part, error) {
 	p := &Part{file: file, info: info, cache: cache}
-	if p.readIndex() == nil {
+	if err := p.readIndex(); err == nil {
 		return p, nil
+	} else if errors.Is(err, failure.ErrUnknownVersion) {
+		return nil, err
 	}
 	p.isDegraded.Store(true)
 	if err := p.recoverFrames(); err != nil {
@@ -57,6 +60,11 @@ func (p *Part) readIndex() error {
 	index.offset = p.info.FileSize - footerSize - int64(index.size)
 	encoded, err := p.readExtent(index, nil)
 	if err != nil {
+		return err
+	}
+	// The version in the header has no checksum, so only this one can tell another format from damage.
+	version, _ := binary.Uvarint(encoded)
+	if err := failure.CheckVersion("part", version, formatVersion); err != nil {
 		return err
 	}
 	m := decodeIndex(encoded)

@@ -147,10 +147,10 @@ func (v *verifier) verifyRow(rowIndex int) error {
 // CheckHashes checks that every byte of file is as built, without decompressing it.
 func CheckHashes(file io.ReaderAt, info catalog.PartInfo) error {
 	part := &Part{file: file, info: info}
-	if err := part.checkBytes(0, fileHeader); err != nil {
+	if err := part.readIndex(); err != nil {
 		return err
 	}
-	if err := part.readIndex(); err != nil {
+	if err := part.checkBytes(0, fileHeader); err != nil {
 		return err
 	}
 	for index := range part.frames {
