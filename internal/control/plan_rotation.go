@@ -135,6 +135,11 @@ func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads 
 			break
 		}
 		nodes := s.completePlacement([]row.NodeID{sequencer}, getCost)
+		// The first follower serves the queries. The followers take turns, so that each caches half of the journals.
+		if last := len(nodes) - 1; last > 1 && index < len(previous) && slices.Index(previous[index], nodes[1]) == 1 &&
+			s.getPenalty(s.generation.GetNode(nodes[last])) == healthy {
+			nodes[1], nodes[last] = nodes[last], nodes[1]
+		}
 		loads.addShard(nodes, index, shardCount, rowRate, 1)
 		sequencers, placements = append(sequencers, sequencer), append(placements, nodes)
 		worst = max(worst, sumPenalties(nodes, func(id row.NodeID) penalty { return s.getPenalty(s.generation.GetNode(id)) }))

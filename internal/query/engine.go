@@ -218,7 +218,8 @@ func resumeCursor[T any](ctx context.Context, e *Engine, decoded cursor, read fu
 	}
 	defer release()
 	run := execution{Engine: e, cursor: decoded, class: schedule.Continuation, deadline: time.Now().Add(pageBudget)}
-	if run.generation = e.Member.Pins.GetPinned(decoded.NewestGeneration); run.generation == nil {
+	// A long scan reads parts faster than the journals that its pin may still hold.
+	if run.generation = e.Member.Pins.GetPinned(decoded.NewestGeneration); run.generation == nil || decoded.IsLongScan {
 		catalogCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		defer cancel()
 		if _, err := e.Member.CatchUp(catalogCtx, decoded.NewestGeneration); err != nil {
