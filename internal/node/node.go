@@ -29,7 +29,7 @@ import (
 // Shares of Config.MemoryBytes.
 const (
 	blockCacheShare   = 0.15
-	journalIndexShare = 0.2
+	journalIndexShare = 0.3
 	buildShare        = 0.25
 	responseShare     = 0.1
 	// buildSliceBytes is the memory that one slice of a build can need.
