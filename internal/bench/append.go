@@ -30,7 +30,7 @@ func (r *runner) runAppend(ctx context.Context, class Class, request workload.Re
 	// The API defines Idempotency-Key for HTTP only.
 	isKeyed := random.Float64() < r.options.KeyedShare && encoding != workload.EncodingGRPC
 	if isKeyed {
-		appendCall.idempotencyKey = newIdempotencyKey(random)
+		appendCall.headers = map[string]string{"Idempotency-Key": newIdempotencyKey(random)}
 	}
 	record := r.checker.AddAppend(request, isKeyed)
 	if scheduled.IsZero() {

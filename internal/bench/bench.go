@@ -50,6 +50,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 	}
 	stopSampling := r.startSampling(ctx)
 	finishSlowReaders := r.startSlowReaders(ctx)
+	finishExtendedChecks := r.startExtendedChecks(ctx)
 	r.runLoad(ctx)
 	report.LoadSeconds = min(max(0, time.Since(r.phaseStart)), options.Duration).Seconds()
 	report.AcknowledgedRowCount = r.acknowledgedRowCount.Load()
@@ -61,6 +62,7 @@ func Measure(ctx context.Context, options Options) (*Report, error) {
 	if options.AuditShare > 0 && ctx.Err() == nil {
 		report.Audit = r.runAudit(ctx)
 	}
+	report.Extended = finishExtendedChecks()
 	report.Classes, report.Failures = r.getClassReports(), r.recorder.getFailures()
 	report.Checks = r.checker.GetSummary()
 	report.deriveRates()

@@ -111,9 +111,10 @@ func (c *client) drawRetryNode(random *rand.Rand, failed int) int {
 
 // call is an HTTP request: a POST, or a GET if body is nil.
 type call struct {
-	endpoint                          *endpoint
-	path, contentType, idempotencyKey string
-	body                              []byte
+	endpoint          *endpoint
+	path, contentType string
+	headers           map[string]string
+	body              []byte
 	// wrapBody, unless nil, paces the reads of the response, to which Options.Timeout then does not apply.
 	wrapBody func(io.Reader) io.Reader
 }
@@ -176,8 +177,8 @@ func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *
 	if call.contentType != "" {
 		request.Header.Set("Content-Type", call.contentType)
 	}
-	if call.idempotencyKey != "" {
-		request.Header.Set("Idempotency-Key", call.idempotencyKey)
+	for name, value := range call.headers {
+		request.Header.Set(name, value)
 	}
 	if token := c.options.Credentials.GetToken(); token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

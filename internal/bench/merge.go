@@ -98,6 +98,7 @@ func (r *Report) addTotals(other *Report) {
 		r.ServerSamples = other.ServerSamples
 	}
 	r.Failures = append(r.Failures, other.Failures...)
+	r.Extended.addReport(other.Extended)
 	r.Checks.AddSummary(other.Checks)
 	if other.Audit != nil {
 		audit := cmp.Or(r.Audit, new(AuditReport))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -18,6 +19,8 @@ const (
 	fullRowsPerSecond    = 3_000_000
 	fullQueriesPerSecond = 40_000.0 / 60
 )
+
+const maxPageLimit = 10_000
 
 // Phase is a stage of a run.
 type Phase string
@@ -66,6 +69,10 @@ type Options struct {
 	SlowReadRate int           `default:"4096" help:"Bytes per second that a slow reader reads."`
 	ScanFlood    float64       `placeholder:"RATE" help:"Extra substring and regex scans per second, over all groups."`
 	FloodStart   time.Duration `help:"Time into the load at which slow readers and the scan flood start. The report shows the periods before and after it apart."`
+
+	Checks           []Check  `enum:"tail,snapshot,loki,export,backup" placeholder:"CHECK" help:"Further operations to run and check, of ${enum}. They add load, so the figures are not those of the reference load."`
+	RestoreAddresses []string `name:"restore-address" placeholder:"URL" help:"HTTP address of a node of an empty cluster, into which the check backup restores."`
+	WorkDirectory    string   `name:"work-dir" placeholder:"DIR" help:"Parent of the temporary exports and backups of --checks (default: TMPDIR)."`
 
 	WorkerCount int       `default:"1" help:"Number of processes that share the load. Give all of them the same options, apart from --worker-index."`
 	WorkerIndex int       `help:"Index of this process among them, from 0."`
@@ -119,7 +126,7 @@ func (o *Options) getRates() (rowRate, queryRate float64) {
 }
 
 func (o *Options) checkValues() error {
-	const maxRate, maxGroupCount, maxPageLimit, maxSlowReaders = 1e9, 4096, 10_000, 1_000_000
+	const maxRate, maxGroupCount, maxSlowReaders = 1e9, 4096, 1_000_000
 	rowRate, queryRate := o.getRates()
 	var problems []error
 	if len(o.Addresses) == 0 {
@@ -130,6 +137,9 @@ func (o *Options) checkValues() error {
 	}
 	if o.ClosedLoop > 0 && o.ClosedLoop < o.WorkerCount {
 		problems = append(problems, fmt.Errorf("--closed-loop is %d, expected a connection for each of %d workers", o.ClosedLoop, o.WorkerCount))
+	}
+	if slices.Contains(o.Checks, CheckBackup) != (len(o.RestoreAddresses) > 0) {
+		problems = append(problems, errors.New("--checks=backup needs --restore-address, and --restore-address needs --checks=backup"))
 	}
 	const century = 100 * 365 * 24 * time.Hour
 	return errors.Join(append(problems,

@@ -13,6 +13,8 @@ import (
 	"github.com/tovana/tollway/internal/workload"
 )
 
+const queryPath = "/api/v1/query"
+
 var (
 	errGone          = errors.New("the cursor is past retention")
 	errMalformedPage = errors.New("the page is malformed")
@@ -28,12 +30,15 @@ type pager struct {
 	node            int
 	endpoints       []endpoint                // by node index
 	wrapBody        func(io.Reader) io.Reader // as in call
+	// recordsRows makes the pager usable as the snapshotSource of another, which then sends its snapshot token.
+	recordsRows    bool
+	snapshotSource *pager
 
 	history *history.Query
 	// cursor is empty before the first page and after the last.
-	cursor     string
-	isFinished bool
-	rowCount   int
+	cursor, snapshot string
+	isFinished       bool
+	rowCount         int
 	// repeatable is the latest continuation, if it was drawn to be sent again.
 	repeatable *continuation
 	// count is nil unless the query was drawn to be counted.
@@ -90,24 +95,35 @@ func (p *pager) fetchPage(ctx context.Context, class Class, scheduled time.Time)
 	}
 }
 
+func (p *pager) beginHistory() {
+	if p.snapshotSource != nil {
+		p.history = p.snapshotSource.history.BeginOnSnapshot(&p.query)
+	} else {
+		p.history = p.checker.BeginQuery(&p.query, p.allowIncomplete)
+	}
+	if p.count != nil {
+		p.history.BeginTally(p.count.Breakdown)
+	}
+	if p.recordsRows {
+		p.history.RecordRows()
+	}
+}
+
 // advance sends one request for up to limit rows, and moves the cursor if it succeeds.
 func (p *pager) advance(ctx context.Context, limit int) (*history.Page, exchange) {
 	var repeatable *continuation
 	if p.cursor == "" {
-		p.history = p.checker.BeginQuery(&p.query, p.allowIncomplete)
-		if p.count != nil {
-			p.history.BeginTally(p.count.Breakdown)
-		}
+		p.beginHistory()
 	} else if p.random.Float64() < p.options.RepeatShare {
 		repeatable = &continuation{history: p.history.Clone(), cursor: p.cursor, limit: limit}
 	}
-	page, result := p.requestPage(ctx, p.node, p.cursor, limit, func(response *history.Response) *history.Page {
+	page, result := p.requestPage(ctx, p.node, queryPath, p.newRequest(p.cursor, limit), func(response *history.Response) *history.Page {
 		return p.history.CheckResponse(response, limit)
 	})
 	if result.err != nil {
 		return nil, result
 	}
-	p.cursor, p.isFinished = page.NextCursor, page.NextCursor == ""
+	p.cursor, p.snapshot, p.isFinished = page.NextCursor, page.Snapshot, page.NextCursor == ""
 	p.rowCount += page.RowCount
 	if p.count != nil && p.count.cursor == "" {
 		p.count.cursor = p.cursor
@@ -126,7 +142,7 @@ func (p *pager) repeatCursor(ctx context.Context) {
 	}
 	p.repeatable = nil
 	node := p.client.drawOtherNode(p.random, p.node)
-	page, result := p.requestPage(ctx, node, original.cursor, original.limit, func(response *history.Response) *history.Page {
+	page, result := p.requestPage(ctx, node, queryPath, p.newRequest(original.cursor, original.limit), func(response *history.Response) *history.Page {
 		page := original.history.CheckResponse(response, original.limit)
 		if page != nil {
 			original.history.ComparePages(original.page, page, response)
@@ -137,12 +153,12 @@ func (p *pager) repeatCursor(ctx context.Context) {
 }
 
 // requestPage returns a nil page exactly if the exchange has an error.
-func (p *pager) requestPage(ctx context.Context, node int, cursor string, limit int, check func(*history.Response) *history.Page) (page *history.Page, result exchange) {
-	body, err := json.Marshal(p.newRequest(cursor, limit))
+func (p *pager) requestPage(ctx context.Context, node int, path string, request queryRequest, check func(*history.Response) *history.Page) (page *history.Page, result exchange) {
+	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, exchange{isHealthy: true, err: err}
 	}
-	queryCall := call{endpoint: &p.endpoints[node], path: "/api/v1/query", contentType: "application/json", body: body, wrapBody: p.wrapBody}
+	queryCall := call{endpoint: &p.endpoints[node], path: path, contentType: "application/json", body: body, wrapBody: p.wrapBody}
 	result = p.client.sendCall(ctx, queryCall, func(response *history.Response) {
 		p.checkSlots <- struct{}{}
 		defer func() { <-p.checkSlots }()
@@ -162,6 +178,8 @@ type queryRequest struct {
 	Order           string    `json:"order,omitempty"`
 	AllowIncomplete bool      `json:"allow_incomplete,omitempty"`
 	Cursor          string    `json:"cursor,omitempty"`
+	Snapshot        string    `json:"snapshot,omitempty"`
+	Wait            string    `json:"wait,omitempty"`
 	Limit           int       `json:"limit"`
 }
 
@@ -176,6 +194,9 @@ func (p *pager) newRequest(cursor string, limit int) queryRequest {
 	}
 	if p.query.End != workload.NoEnd {
 		request.End = time.Unix(0, p.query.End).UTC()
+	}
+	if p.snapshotSource != nil {
+		request.Snapshot = p.snapshotSource.snapshot
 	}
 	if p.query.Descending {
 		request.Order = "desc"

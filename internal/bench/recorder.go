@@ -34,6 +34,9 @@ const (
 	ClassAbandonedCursor    Class = "abandoned_cursor"
 	ClassSlowReader         Class = "slow_reader"
 	ClassScanFlood          Class = "scan_flood"
+	ClassTail               Class = "tail"
+	ClassSnapshotPage       Class = "snapshot_page"
+	ClassLoki               Class = "loki"
 	ClassSendLag            Class = "send_lag"
 	ClassBackfill           Class = "backfill"
 	ClassResumedCursor      Class = "resumed_cursor"
@@ -44,7 +47,8 @@ const (
 var classOrder = []Class{
 	ClassAppend, ClassAppendRetry, ClassFirstPage, ClassContinuation, ClassLookupHour, ClassLookupDay, ClassLookupAll,
 	ClassScan, ClassScanProgress, ClassExportFirstPage, ClassExportContinuation, ClassRepeatedCursor, ClassCount,
-	ClassAbandonedCursor, ClassSlowReader, ClassScanFlood, ClassSendLag, ClassBackfill, ClassResumedCursor, ClassAudit,
+	ClassAbandonedCursor, ClassSlowReader, ClassScanFlood, ClassTail, ClassSnapshotPage, ClassLoki,
+	ClassSendLag, ClassBackfill, ClassResumedCursor, ClassAudit,
 }
 
 // floodComparedClasses are reported before and after Options.FloodStart.

@@ -77,11 +77,14 @@ type referenceServer struct {
 	getDelay func(host string) time.Duration
 	// ignoresKeys and the hooks after it seed bugs.
 	ignoresKeys       bool
+	ignoresSnapshots  bool
 	editAppend        func(rows []object) (kept []object, rejectedCount int)
 	isHidden          func(row *storedRow, generation int) bool
 	editPage          func(*referencePage)
 	editCountedCursor func(*referenceCursor)
 	editCount         func(*referenceCount)
+	editTail          func(*referencePage)
+	editLoki          func(rows []*storedRow, limit int) []*storedRow
 
 	mutex       sync.Mutex
 	random      *rand.Rand
@@ -105,6 +108,9 @@ func (s *referenceServer) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	delay := referenceLatency / 2
+	if bytes.Contains(body, []byte(`"wait":`)) {
+		delay += 250 * time.Millisecond
+	}
 	if s.getDelay != nil {
 		delay += s.getDelay(request.URL.Host)
 	}
@@ -126,6 +132,10 @@ func (s *referenceServer) RoundTrip(request *http.Request) (*http.Response, erro
 		err = s.serveQuery(recorder, body)
 	case request.URL.Path == "/api/v1/count":
 		err = s.serveCount(recorder, body)
+	case request.URL.Path == "/api/v1/tail":
+		err = s.serveTail(recorder, body)
+	case request.URL.Path == "/loki/api/v1/query_range":
+		err = s.serveLoki(recorder, request.URL.Query())
 	default:
 		err = s.serveAppend(recorder, request, body)
 		isResponseLost = isResponseLost || s.losesAcknowledgements
@@ -191,9 +201,17 @@ func (s *referenceServer) serveAppend(w http.ResponseWriter, request *http.Reque
 	return err
 }
 
-// openCursor selects the rows of a query in the current snapshot.
+// getGeneration returns the number of commits in the snapshot of request. It is also the snapshot's token.
+func (s *referenceServer) getGeneration(request queryRequest) int {
+	if generation, err := strconv.Atoi(request.Snapshot); err == nil && !s.ignoresSnapshots {
+		return generation
+	}
+	return s.commitCount
+}
+
+// openCursor selects the rows of a query in its snapshot.
 func (s *referenceServer) openCursor(request queryRequest) *referenceCursor {
-	cursor, matches := &referenceCursor{request: request, generation: s.commitCount}, parseFilter(request.Query)
+	cursor, matches := &referenceCursor{request: request, generation: s.getGeneration(request)}, parseFilter(request.Query)
 	start, end := s.getRetentionFloor(), int64(math.MaxInt64)
 	if !request.Start.IsZero() {
 		start = max(start, request.Start.UnixNano())
@@ -203,7 +221,7 @@ func (s *referenceServer) openCursor(request queryRequest) *referenceCursor {
 	}
 	for _, row := range s.rows {
 		if row.time >= start && row.time < end && (request.Groups == nil || slices.Contains(request.Groups, int(row.fields["group"].(int64)))) &&
-			matches(row.fields) && (s.isHidden == nil || !s.isHidden(row, cursor.generation)) {
+			row.commitNumber < cursor.generation && matches(row.fields) && (s.isHidden == nil || !s.isHidden(row, cursor.generation)) {
 			cursor.rows = append(cursor.rows, row)
 		}
 	}
@@ -245,7 +263,7 @@ func (s *referenceServer) serveQuery(w http.ResponseWriter, body []byte) error {
 }
 
 func (s *referenceServer) encodePage(page *referencePage) []byte {
-	fields := object{"next_cursor": nil, "generation": page.cursor.generation, "incomplete": false, "gaps": []any{}}
+	fields := object{"next_cursor": nil, "generation": page.cursor.generation, "snapshot": strconv.Itoa(page.cursor.generation), "incomplete": false, "gaps": []any{}}
 	if page.next != nil {
 		fields["next_cursor"] = fmt.Sprint("cursor-", len(s.cursors))
 		s.cursors = append(s.cursors, page.next)

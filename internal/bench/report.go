@@ -37,6 +37,7 @@ type Report struct {
 	// Failures holds the first failures of each class on healthy nodes.
 	Failures []Failure       `json:"failures"`
 	Audit    *AuditReport    `json:"audit"`
+	Extended ExtendedReport  `json:"extended,omitzero"`
 	Checks   history.Summary `json:"checks"`
 }
 
@@ -113,7 +114,7 @@ func (r *Report) deriveRates() {
 	}
 }
 
-// GetError returns an error if an answer broke a promise, the audit could not read everything, or
+// GetError returns an error if an answer broke a promise, the audit or one of Options.Checks did not finish, or
 // every append failed. Latency and other failures are for the caller to judge.
 func (r *Report) GetError() error {
 	var problems []error
@@ -122,6 +123,9 @@ func (r *Report) GetError() error {
 	}
 	if r.Audit != nil && r.Audit.Error != "" {
 		problems = append(problems, fmt.Errorf("the audit did not finish: %s", r.Audit.Error))
+	}
+	if failures := r.Extended.Errors; len(failures) > 0 {
+		problems = append(problems, fmt.Errorf("%d operations of --checks did not finish; the first is %s", len(failures), failures[0]))
 	}
 	if failedCount := r.Classes[ClassAppend].FailedCount + r.Classes[ClassBackfill].FailedCount; failedCount > 0 && len(r.Failures) > 0 && r.AcknowledgedRowCount+r.BackfilledRowCount == 0 {
 		problems = append(problems, fmt.Errorf("all %d appends failed; the first failure is %s", failedCount, r.Failures[0].Message))

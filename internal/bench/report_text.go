@@ -3,6 +3,8 @@ package bench
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"text/tabwriter"
 )
 
@@ -92,6 +94,16 @@ func (r *Report) writeChecks(table io.Writer) {
 		fmt.Fprintf(table, "Audit: FAILED after %d rows: %s\n", r.Audit.RowCount, r.Audit.Error)
 	default:
 		fmt.Fprintf(table, "Audit: %d rows in %d of %d time slices, in %.1f s\n", r.Audit.RowCount, r.Audit.ReadSliceCount, r.Audit.SliceCount, r.Audit.Seconds)
+	}
+	if counts := r.Extended.Counts; len(counts) > 0 {
+		fmt.Fprint(table, "Further checks:")
+		for _, name := range slices.Sorted(maps.Keys(counts)) {
+			fmt.Fprintf(table, " %s=%d", name, counts[name])
+		}
+		fmt.Fprintln(table)
+	}
+	for _, message := range r.Extended.Errors {
+		fmt.Fprintf(table, "UNFINISHED: %s\n", message)
 	}
 	violationCount := 0
 	for _, count := range r.Checks.ViolationCounts {

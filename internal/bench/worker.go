@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tovana/tollway/internal/workload"
@@ -26,6 +27,7 @@ func (o Options) getWorkerOptions() Options {
 	o.Seed = getWorkerSeed(o.Seed, o.WorkerIndex)
 	if o.WorkerIndex > 0 {
 		o.MetricsInterval = 0
+		o.Checks = slices.DeleteFunc(slices.Clone(o.Checks), func(check Check) bool { return check == CheckBackup })
 	}
 	return o
 }

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/tovana/tollway/internal/bench"
@@ -88,6 +89,14 @@ func measure(ctx context.Context, options Options) (_ *Report, err error) {
 
 	var injection sync.WaitGroup
 	load := options.getLoadOptions(r.HTTPAddresses())
+	if slices.Contains(options.Checks, bench.CheckBackup) {
+		restored, startErr := startRestoreCluster(ctx, options, abort)
+		if startErr != nil {
+			return nil, startErr
+		}
+		defer func() { err = errors.Join(err, restored.Stop()) }()
+		load.RestoreAddresses = restored.HTTPAddresses()
+	}
 	load.IsHealthy = r.isHealthy
 	load.BeforePhase = func(phase bench.Phase) {
 		if phase != bench.PhaseLoad {

@@ -13,9 +13,9 @@ import (
 	"github.com/tovana/tollway/internal/cli"
 )
 
-// TestMain makes the test binary serve as the executable of the nodes.
+// TestMain makes the test binary serve as the executable of the nodes and of the commands that a run checks.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == chaos.NodeCommand {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Run(context.Background(), os.Args[1:], cli.Streams{Stdout: os.Stdout, Stderr: os.Stderr}))
 	}
 	os.Exit(m.Run())
@@ -45,6 +45,9 @@ func TestOverlappingFaultsLoseNoRow(t *testing.T) {
 	}
 	if load := report.Load; load.AcknowledgedRowCount == 0 || load.Audit.RowCount < load.AcknowledgedRowCount {
 		t.Errorf("the audit read %d rows of %d acknowledged", load.Audit.RowCount, load.AcknowledgedRowCount)
+	}
+	if counts := report.Load.Extended.Counts; counts["tail_rows"] == 0 || counts["snapshot_queries"] == 0 || counts["exports"] == 0 || counts["backups"] == 0 {
+		t.Errorf("the further checks counted %v, expected tails, snapshot queries, exports and backups", counts)
 	}
 }
 

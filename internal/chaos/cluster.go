@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,20 +44,38 @@ type member struct {
 	faults      inject.Faults
 }
 
-// startCluster calls abort when a node exits other than by a fault.
-func startCluster(ctx context.Context, options Options, abort func(error)) (*cluster, error) {
-	basePort, err := fleet.FindFreeBasePort(options.NodeCount)
-	if err != nil {
-		return nil, err
+// startFleet finds free ports unless options has a BasePort.
+func startFleet(ctx context.Context, options fleet.Options) (_ *fleet.Cluster, err error) {
+	if options.BasePort == 0 {
+		if options.BasePort, err = fleet.FindFreeBasePort(options.NodeCount); err != nil {
+			return nil, err
+		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return fleet.Start(ctx, options)
+}
+
+// startRestoreCluster starts the empty cluster into which the check backup restores. It gets no faults.
+func startRestoreCluster(ctx context.Context, options Options, abort func(error)) (*fleet.Cluster, error) {
+	const portsPerNode = 10
+	if options.BasePort != 0 {
+		options.BasePort += portsPerNode * options.NodeCount
+	}
+	return startFleet(ctx, fleet.Options{
+		DataDirectory: filepath.Join(options.DataDirectory, "restored"), NodeCount: replicaCount, BasePort: options.BasePort,
+		ServeArguments: options.getServeArguments(), OnExit: func(_ int, err error) { abort(err) },
+	})
+}
+
+// startCluster calls abort when a node exits other than by a fault.
+func startCluster(ctx context.Context, options Options, abort func(error)) (_ *cluster, err error) {
 	c := &cluster{httpClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
 	for index := range options.NodeCount {
 		c.members = append(c.members, &member{id: index + 1, crashes: make(chan struct{}, 1)})
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	c.Cluster, err = fleet.Start(ctx, fleet.Options{
-		Subcommand: NodeCommand, DataDirectory: options.DataDirectory, NodeCount: options.NodeCount, BasePort: basePort,
+	c.Cluster, err = startFleet(ctx, fleet.Options{
+		Subcommand: NodeCommand, DataDirectory: options.DataDirectory, NodeCount: options.NodeCount, BasePort: options.BasePort,
 		ServeArguments: options.getServeArguments(),
 		OnExit: func(id int, err error) {
 			if fleet.GetExitCode(err) != inject.CrashExitCode {

@@ -152,6 +152,26 @@ func (c *cluster) listServingSources(ctx context.Context) ([]client.Source, erro
 	return slices.DeleteFunc(catalog.Sources, func(source client.Source) bool { return !source.Serving }), nil
 }
 
+// countSegments records whether the run reaches catalog pages and builds of several slices.
+func (r *runner) countSegments(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, diagnosticsTimeout)
+	defer cancel()
+	sources, _ := r.listServingSources(ctx) // A failure only loses a sample.
+	var pagedCount, splitCount int
+	for _, source := range sources {
+		switch {
+		case source.Kind != client.KindSegment:
+		case len(source.Files) > source.PartCount:
+			pagedCount++
+		case source.FirstWindow == source.LastWindow && len(source.Nodes) > replicaCount:
+			splitCount++
+		}
+	}
+	r.updateReport(func(report *Report) {
+		report.PagedSegmentCount, report.SplitBuildCount = max(report.PagedSegmentCount, pagedCount), max(report.SplitBuildCount, splitCount)
+	})
+}
+
 // verifyCopies returns nil if every byte of the copies on members is intact.
 func (c *cluster) verifyCopies(ctx context.Context, members ...*member) error {
 	verification, err := members[0].client.Verify(ctx, false)

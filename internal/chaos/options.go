@@ -23,7 +23,6 @@ const (
 	replicaCount     = 3
 	maxQuorumLoss    = 5 * time.Minute
 	journalRetention = 2 * time.Second
-	pinTimeout       = 3 * time.Second
 )
 
 // Options configures a run.
@@ -36,10 +35,14 @@ type Options struct {
 	NodeCount     int           `name:"nodes" default:"7" help:"Number of nodes, at least 3."`
 	GroupCount    int           `name:"groups" default:"24" help:"Number of groups."`
 	SealInterval  time.Duration `default:"5s" help:"Time for which a journal is active."`
+	PinTimeout    time.Duration `default:"3s" help:"Time for which a query holds its generation. Segments move to catalog pages at 60 times this age."`
+	BasePort      int           `help:"First of 10 loopback ports per node, and 30 more for the check backup (default: free ones)."`
 	DataDirectory string        `name:"data-dir" type:"path" placeholder:"DIR" help:"New or empty directory for the cluster and its logs. Default: a temporary one, which is kept only if the run fails."`
 
 	RowsPerSecond    *float64 `help:"Row rate (default: the reference load, 3,333 per node)."`
 	QueriesPerSecond *float64 `help:"Rate of new queries (default: the reference load, 0.74 per node)."`
+
+	Checks []bench.Check `default:"tail,snapshot,loki,export,backup" enum:"tail,snapshot,loki,export,backup" placeholder:"CHECK" help:"Operations to check beside appends, pages and counts. Default: ${default}."`
 
 	QuorumLoss  time.Duration `default:"3s" help:"Duration of a loss of the catalog's quorum, at most 5m."`
 	HealTimeout time.Duration `default:"2m" help:"How long the cluster may take to heal after faults end."`
@@ -73,7 +76,7 @@ func (o *Options) getServeArguments() []string {
 	return []string{
 		fmt.Sprint("--groups=", o.GroupCount), fmt.Sprint("--seal-interval=", o.SealInterval),
 		// Short values put reclaim and expired pins inside the life of a query.
-		fmt.Sprint("--journal-retention=", journalRetention), fmt.Sprint("--pin-timeout=", pinTimeout),
+		fmt.Sprint("--journal-retention=", journalRetention), fmt.Sprint("--pin-timeout=", o.PinTimeout),
 	}
 }
 
@@ -81,6 +84,7 @@ func (o *Options) getLoadOptions(addresses []string) bench.Options {
 	load := bench.NewOptions(addresses...)
 	load.Duration, load.Seed, load.GroupCount = o.Duration, o.Seed, o.GroupCount
 	load.RowsPerSecond, load.QueriesPerSecond = o.RowsPerSecond, o.QueriesPerSecond
+	load.Checks, load.WorkDirectory = o.Checks, o.DataDirectory
 	load.AbandonedCursors = 100 // They are resumed after the last fault.
 	return load
 }

@@ -25,8 +25,12 @@ type Report struct {
 	// RecoverySeconds holds, for each round, the time from its end until all nodes were ready with all their copies.
 	RecoverySeconds []float64 `json:"recovery_seconds"`
 	// HealSeconds runs from the last fault to three verified copies and no backlog. It is nil if that never happened.
-	HealSeconds *float64      `json:"heal_seconds"`
-	Load        *bench.Report `json:"load"`
+	HealSeconds *float64 `json:"heal_seconds"`
+	// PagedSegmentCount is the most Segments with a catalog page, and SplitBuildCount the most Segments of one window
+	// on several copysets, that the catalog listed after a round.
+	PagedSegmentCount int           `json:"paged_segment_count"`
+	SplitBuildCount   int           `json:"split_build_count"`
+	Load              *bench.Report `json:"load"`
 }
 
 // countFailures returns the numbers of appends and of other requests that a healthy node did not answer in full.
@@ -86,6 +90,7 @@ func (r *Report) writeText(output io.Writer) error {
 	if r.HealSeconds != nil {
 		fmt.Fprintf(table, "Healed %.1f s after the last fault: %d verified copies, no build backlog\n", *r.HealSeconds, replicaCount)
 	}
+	fmt.Fprintf(table, "Most at once: %d Segments in catalog pages, %d built by several nodes\n", r.PagedSegmentCount, r.SplitBuildCount)
 	fmt.Fprintf(table, "Profile %s, seed %d: %d faults, %d rows checked\n", r.Profile, r.Seed, faultCount, r.Load.Checks.RowCount)
 	return table.Flush()
 }

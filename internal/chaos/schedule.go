@@ -103,6 +103,7 @@ func (r *runner) runSchedule(ctx context.Context) error {
 		seconds := time.Since(faultsEnd).Seconds()
 		r.logger.Info("cluster recovered", "seconds", seconds)
 		r.updateReport(func(report *Report) { report.RecoverySeconds = append(report.RecoverySeconds, seconds) })
+		r.countSegments(ctx)
 		if r.options.Profile == ProfileQuorum {
 			break
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,16 +30,26 @@ type pageCheck struct {
 	summary Summary
 }
 
-func (q *Query) checkPage(response *Response, limit int) *Page {
+// newPageCheck must be followed by finishCheck.
+func (q *Query) newPageCheck(response *Response) *pageCheck {
 	storage, _ := pageStoragePool.Get().(*pageStorage)
-	defer pageStoragePool.Put(storage)
-	check := pageCheck{Query: q, pageStorage: storage, response: response, summary: Summary{PageCount: 1}}
+	return &pageCheck{Query: q, pageStorage: storage, response: response, summary: Summary{PageCount: 1}}
+}
+
+func (c *pageCheck) finishCheck() {
+	c.checker.addPageSummary(c.summary)
+	pageStoragePool.Put(c.pageStorage)
+}
+
+func (q *Query) checkPage(response *Response, limit int) *Page {
+	check := q.newPageCheck(response)
+	defer check.finishCheck()
 	var byName string
 	if q.tally != nil {
 		byName = q.tally.By
 	}
-	err := storage.page.parse(response.Body, byName)
-	rows := storage.page.rows
+	err := check.page.parse(response.Body, byName)
+	rows := check.page.rows
 	if err == nil && len(rows) > limit {
 		err = fmt.Errorf("the page has %d rows, but its limit is %d", len(rows), limit)
 	}
@@ -46,7 +57,7 @@ func (q *Query) checkPage(response *Response, limit int) *Page {
 		check.reportOnce(KindMalformedResponse, "%v", err)
 		return nil
 	}
-	page := &Page{len(rows), storage.page.nextCursor, storage.page.isIncomplete, make([]uint64, len(rows))}
+	page := &Page{len(rows), check.page.nextCursor, check.page.isIncomplete, check.page.snapshot, make([]uint64, len(rows))}
 	for position := range rows {
 		page.keyHashes[position] = rows[position].key.getHash()
 	}
@@ -57,7 +68,6 @@ func (q *Query) checkPage(response *Response, limit int) *Page {
 	if q.tally != nil {
 		q.tally.addRows(rows)
 	}
-	q.checker.addPageSummary(check.summary)
 	return page
 }
 
@@ -69,11 +79,17 @@ func (c *pageCheck) reportOnce(kind Kind, format string, arguments ...any) {
 	}
 }
 
+// fixSnapshot records the arrival of the first page.
+func (c *pageCheck) fixSnapshot() {
+	received := c.response.Received
+	c.snapshotTick, c.retentionFloor = cmp.Or(c.snapshotTick, received.tick), c.checker.GetRetentionFloor(received.Time)
+}
+
 func (c *pageCheck) checkEnvelope() {
 	generation := c.page.generation
 	if c.pageCount == 0 {
-		received := c.response.Received
-		c.firstPageTick, c.generation, c.retentionFloor = received.tick, generation, c.checker.GetRetentionFloor(received.Time)
+		c.generation = generation
+		c.fixSnapshot()
 	}
 	if generation != c.generation {
 		c.reportOnce(KindChangedGeneration, "the page has generation %d", generation)
@@ -95,24 +111,30 @@ func (c *pageCheck) checkEnvelope() {
 
 func (c *pageCheck) checkRows() {
 	c.rowIDs = append(c.rowIDs[:0], c.tiedRows...)
-	firstTiedPosition := 0
+	firstTiedPosition, text := 0, &returnedRowText{body: c.response.Body}
 	for position := range c.page.rows {
 		row := &c.page.rows[position]
+		text.position = position
 		if row.key.time != c.lastKey.time {
 			firstTiedPosition = len(c.rowIDs)
 		}
 		c.checkKey(row.key)
 		if c.checker.config.Generator.IsOwnRow(row.id) {
 			c.rowIDs = append(c.rowIDs, row.id)
-			c.checkOwnRow(row, returnedRowText{c.response.Body, position})
+			c.checkOwnRow(row, text)
 		} else if peer := c.checker.getPeer(row.id); peer != nil {
 			c.rowIDs = append(c.rowIDs, row.id)
-			c.checkPeerRow(peer, row, returnedRowText{c.response.Body, position})
+			c.checkPeerRow(peer, row, text)
 		} else {
 			c.summary.ForeignRowCount++
 		}
 	}
 	c.tiedRows = slices.Clone(c.rowIDs[firstTiedPosition:])
+	c.checkRepeats()
+}
+
+// checkRepeats sorts c.rowIDs.
+func (c *pageCheck) checkRepeats() {
 	slices.Sort(c.rowIDs)
 	for position := 1; position < len(c.rowIDs); position++ {
 		if c.rowIDs[position] == c.rowIDs[position-1] {
@@ -135,26 +157,48 @@ func (c *pageCheck) checkKey(key rowKey) {
 	c.lastKey, c.hasLastKey = key, true
 }
 
-func (c *pageCheck) checkOwnRow(row *returnedRow, text returnedRowText) {
+// checkMembership checks that the own row with id belongs in the result, and fills c.expected. It returns nil if the row
+// was never sent.
+func (c *pageCheck) checkMembership(id workload.RowID, text fmt.Stringer) *Append {
 	c.summary.RowCount++
-	id, key := row.id, row.key
 	generator, record, index := c.checker.config.Generator, c.checker.getAppend(id.GetRequestNumber()), id.GetIndex()
 	if record == nil || index >= record.request.RowCount {
-		c.reportOnce(KindAlteredRow, "row %v with key %v was never sent", id, key)
-		return
-	}
-	if !isBefore(record.sentTick.Load(), c.firstPageTick) {
-		c.reportOnce(KindOutsideSnapshot, "row %v with key %v was sent after the first page returned", id, key)
+		c.reportOnce(KindAlteredRow, "row %v was never sent: %.1500v", id, text)
+		return nil
 	}
 	generator.FillRow(&c.expected.Row, &record.request, index)
+	if !generator.MatchesRow(c.query, &record.request, index, c.expected.Traits) {
+		c.reportOnce(KindOutsideQuery, "row %v does not match: %.1500v", id, text)
+	}
+	switch source := c.snapshotSource; {
+	case !isBefore(record.sentTick.Load(), c.snapshotTick):
+		c.reportOnce(KindOutsideSnapshot, "row %v was sent after the snapshot was taken", id)
+	case isBefore(record.acknowledgedTick.Load(), c.tailSentTick):
+		c.reportOnce(KindOutsideSnapshot, "row %v was acknowledged before the tail began", id)
+	case source != nil && c.expected.Time >= source.retentionFloor && !source.returnedRows.containsRow(id) &&
+		generator.MatchesRow(source.query, &record.request, index, c.expected.Traits):
+		c.reportOnce(KindOutsideSnapshot, "row %v is absent from the first query on this snapshot", id)
+	}
+	if c.returnedRows != nil {
+		if c.returnedRows.containsRow(id) {
+			c.reportOnce(KindRepeatedRow, "row %v (keyed %t) was returned before", id, record.isKeyed)
+		}
+		c.returnedRows.addRow(id)
+	}
+	return record
+}
+
+func (c *pageCheck) checkOwnRow(row *returnedRow, text *returnedRowText) {
+	id, key, generator, index := row.id, row.key, c.checker.config.Generator, row.id.GetIndex()
+	record := c.checkMembership(id, text)
+	if record == nil {
+		return
+	}
 	if row.contentHash != c.expected.getContentHash(generator, record.request.GetSection(index)) {
 		c.reportOnce(KindAlteredRow, "row %v is %.1500v, but was sent as %.1500v", id, text, sentRowText{generator, &record.request, index})
 	}
 	if record.isKeyed && key.node != 0 {
 		c.reportOnce(KindAlteredRow, "row %v has an Idempotency-Key, but its key %v does not have node 0", id, key)
-	}
-	if !generator.MatchesRow(c.query, &record.request, index, c.expected.Traits) {
-		c.reportOnce(KindOutsideQuery, "row %v does not match: %.1500v", id, text)
 	}
 	if !record.markSeen(index, row.getFingerprint(), c.response.Received.tick) {
 		c.reportOnce(KindUnstableRow, "row %v had another key or other further fields in an earlier response: %.1500v", id, text)
@@ -163,7 +207,7 @@ func (c *pageCheck) checkOwnRow(row *returnedRow, text returnedRowText) {
 
 // checkPeerRow rebuilds a row of another process from its ID. Only that process knows the row's time, and when it
 // was sent and acknowledged.
-func (c *pageCheck) checkPeerRow(peer *workload.Generator, row *returnedRow, text returnedRowText) {
+func (c *pageCheck) checkPeerRow(peer *workload.Generator, row *returnedRow, text *returnedRowText) {
 	c.summary.PeerRowCount++
 	request, index := peer.GetRequest(row.id.GetRequestNumber(), time.Unix(0, row.key.time)), row.id.GetIndex()
 	if index >= request.RowCount {
@@ -209,15 +253,17 @@ func (c *pageCheck) checkPresence(row candidate, isLastPage bool) bool {
 	if !generator.MatchesRow(c.query, request, row.index, row.traits) {
 		return true
 	}
-	kind, event := KindMissingRow, "acknowledged"
-	if !isBefore(row.record.acknowledgedTick.Load(), c.sentTick) {
-		if !row.record.wasSeenBefore(row.index, c.sentTick) {
-			return true
-		}
-		kind, event = KindVanishedRow, "returned by another query"
+	id, kind, event := generator.GetRowID(request.Number, row.index), KindVanishedRow, "returned by another query"
+	switch {
+	case isBefore(row.record.acknowledgedTick.Load(), c.sentTick):
+		kind, event = KindMissingRow, "acknowledged"
+	case row.record.wasSeenBefore(row.index, c.sentTick):
+	case c.snapshotSource != nil && c.snapshotSource.returnedRows.containsRow(id):
+		event = "returned on this snapshot"
+	default:
+		return true
 	}
 	c.summary.RequiredRowCount++
-	id := generator.GetRowID(request.Number, row.index)
 	if _, isPresent := slices.BinarySearch(c.rowIDs, id); isPresent {
 		return true
 	}

@@ -19,6 +19,7 @@ import (
 type returnedPage struct {
 	rows         []returnedRow
 	nextCursor   string
+	snapshot     string
 	generation   uint64
 	isIncomplete bool
 	gaps         []gap
@@ -58,6 +59,8 @@ func (p *returnedPage) parse(body []byte, byName string) error {
 		case "generation":
 			requiredCount++
 			p.generation, err = decoder.UInt64()
+		case "snapshot":
+			p.snapshot, err = decoder.Str()
 		case "incomplete":
 			p.isIncomplete, err = decoder.Bool()
 		case "gaps":

@@ -16,8 +16,8 @@ type Query struct {
 	sentTick        uint64
 
 	pageCount int
-	// The first page sets the next three fields.
-	firstPageTick  uint64
+	// Rows sent after snapshotTick are not in the snapshot. The first page sets it, unless it is known, and the next two.
+	snapshotTick   uint64
 	generation     uint64
 	retentionFloor int64
 
@@ -31,6 +31,12 @@ type Query struct {
 	gaps     []gap
 	// tally is nil without BeginTally.
 	tally *tally
+	// returnedRows is nil without RecordRows.
+	returnedRows rowSet
+	// snapshotSource, unless nil, is the finished query whose snapshot token this one uses.
+	snapshotSource *Query
+	// tailSentTick is the Tail.sentTick of a poll, and otherwise 0.
+	tailSentTick uint64
 }
 
 // Page is what a client needs from a checked page.
@@ -39,6 +45,7 @@ type Page struct {
 	// NextCursor is empty at the end of the query.
 	NextCursor   string
 	IsIncomplete bool
+	Snapshot     string
 
 	keyHashes []uint64
 }
@@ -51,10 +58,21 @@ func (c *Checker) BeginQuery(query *workload.Query, allowIncomplete bool) *Query
 	}
 }
 
+// RecordRows must be called before the first page of a query on which BeginOnSnapshot or BeginTail will be called.
+func (q *Query) RecordRows() { q.returnedRows = rowSet{} }
+
+// BeginOnSnapshot is BeginQuery for a query with the snapshot token of q, which must have been read to its end with
+// no gap. The two must agree on every row that both match.
+func (q *Query) BeginOnSnapshot(query *workload.Query) *Query {
+	other := q.checker.BeginQuery(query, false)
+	other.sentTick, other.snapshotTick, other.snapshotSource = q.sentTick, q.snapshotTick, q
+	return other
+}
+
 // Clone returns an independent copy, which can check another response to the current cursor.
 func (q *Query) Clone() *Query {
 	clone := *q // Its slices are replaced, never modified.
-	clone.tally = nil
+	clone.tally, clone.returnedRows = nil, nil
 	return &clone
 }
 
@@ -66,7 +84,7 @@ func (q *Query) CheckResponse(response *Response, limit int) *Page {
 	case status == http.StatusOK:
 		return q.checkPage(response, limit)
 	case status == http.StatusGone:
-		if floor := q.checker.GetRetentionFloor(response.Received.Time); !isContinuation || q.unreadStart >= floor {
+		if floor := q.checker.GetRetentionFloor(response.Received.Time); !isContinuation && q.snapshotSource == nil || q.unreadStart >= floor {
 			q.reportViolation(KindUnjustifiedGone, response, fmt.Sprintf("the unread range starts at %s and retention at %s: %.300q",
 				formatTime(q.unreadStart), formatTime(floor), response.Body))
 		}
@@ -98,7 +116,13 @@ func (q *Query) reportViolation(kind Kind, response *Response, problem string) {
 }
 
 func (q *Query) describeQuery() string {
-	return fmt.Sprintf("query %#q (groups %v, range [%s, %s), descending %t, generation %d)",
-		q.checker.config.Generator.GetQueryText(q.query), q.query.Groups, formatTime(q.query.Start), formatTime(q.query.End),
+	kind := "query"
+	if q.tailSentTick != 0 {
+		kind = "tail"
+	} else if q.snapshotSource != nil {
+		kind = "query on a snapshot token"
+	}
+	return fmt.Sprintf("%s %#q (groups %v, range [%s, %s), descending %t, generation %d)",
+		kind, q.checker.config.Generator.GetQueryText(q.query), q.query.Groups, formatTime(q.query.Start), formatTime(q.query.End),
 		q.query.Descending, q.generation)
 }

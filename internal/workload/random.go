@@ -18,6 +18,7 @@ const (
 	streamContent
 	streamFloodQuery
 	streamSlowReaderQuery
+	streamLokiQuery
 )
 
 // mixHash derives an independent value from a state and a counter (the SplitMix64 finalizer).

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tovana/tollway/internal/history"
+	"github.com/tovana/tollway/internal/workload"
+)
+
+// commandTimeout ends a command that hangs.
+const commandTimeout = 30 * time.Minute
+
+// newCommand returns a command of this executable for the cluster at addresses, in random order. It gets its
+// credentials from the environment.
+func newCommand(ctx context.Context, random *rand.Rand, addresses []string, arguments ...string) (*exec.Cmd, *bytes.Buffer) {
+	executable, err := os.Executable()
+	command, messages := exec.CommandContext(ctx, executable, arguments...), new(bytes.Buffer)
+	for _, index := range random.Perm(len(addresses)) {
+		command.Args = append(command.Args, "--address="+addresses[index])
+	}
+	command.Err, command.Stderr = cmp.Or(err, command.Err), messages
+	return command, messages
+}
+
+func describeCommandError(command *exec.Cmd, messages *bytes.Buffer, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("tollway %s: %w: %#.500q", command.Args[1], err, strings.TrimSpace(messages.String()))
+}
+
+// runCommand runs a command to its end or, if isInterrupted, sends it SIGKILL or SIGINT at a random time.
+func runCommand(ctx context.Context, random *rand.Rand, isInterrupted bool, addresses []string, arguments ...string) error {
+	timeout := commandTimeout
+	if isInterrupted {
+		timeout = time.Duration(float64(25*time.Millisecond)*(1+random.Float64())) << random.IntN(6)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	command, messages := newCommand(ctx, random, addresses, arguments...)
+	if isInterrupted && random.IntN(2) == 0 {
+		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	}
+	return describeCommandError(command, messages, command.Run())
+}
+
+func hasFile(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// runExport exports the newest rows of all groups. It interrupts the first attempts, and checks the file.
+func (x *extendedRunner) runExport(ctx context.Context, number uint64) error {
+	const interruptionCount, age = 4, 10 * time.Second
+	directory, err := os.MkdirTemp(x.options.WorkDirectory, "export-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	random, path, query := x.newRandom(streamAudit, number), filepath.Join(directory, "rows.jsonl"), workload.NewFullQuery()
+	sleepUntil(ctx, time.Now().Add(min(age, x.options.Duration)/2))
+	query.Start, query.Descending = time.Now().Add(-age).UnixNano(), number%2 == 1
+	arguments := []string{"export", "--output=" + path, "--start=" + strconv.FormatInt(query.Start, 10)}
+	if query.Descending {
+		arguments = append(arguments, "--order=desc")
+	}
+	var record *history.Query
+	attemptCount := 0
+	err = x.retryOperation(ctx, func() error {
+		if hasFile(path + ".checkpoint") {
+			record.MarkSnapshotTaken()
+			x.addCount("export_resumes", 1)
+		} else {
+			record = x.checker.BeginQuery(&query, false)
+		}
+		attemptCount++
+		// A signal can arrive between the rename and the exit.
+		if err := runCommand(ctx, random, attemptCount <= interruptionCount, x.options.Addresses, arguments...); !hasFile(path) {
+			return cmp.Or(err, errors.New("tollway export succeeded without a file"))
+		}
+		record.MarkSnapshotTaken()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	rowCount, err := record.CheckLines("tollway export", file)
+	x.addReport(ExtendedReport{Counts: map[string]int{"exports": 1, "export_rows": rowCount}})
+	return err
+}
+
+// runBackupAndRestore updates one backup several times during the load, each time after an interrupted attempt. It
+// interrupts one more update, restores the directory with an interruption too, and checks all restored rows.
+func (x *extendedRunner) runBackupAndRestore(ctx context.Context, _ uint64) error {
+	const backupCount = 4
+	directory, err := os.MkdirTemp(x.options.WorkDirectory, "backup-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	random, query := x.newRandom(streamAbandonedCursor, 0), workload.NewFullQuery()
+	runTransfer := func(verb string, isInterrupted bool, addresses []string) error {
+		return runCommand(ctx, random, isInterrupted, addresses, verb, directory)
+	}
+	var record *history.Query
+	for number := range backupCount {
+		sleepUntil(ctx, x.phaseStart.Add(x.options.Duration/(backupCount+1)*time.Duration(number+1)))
+		_ = runTransfer("backup", true, x.options.Addresses) // Whatever it leaves, the next attempt must succeed.
+		err := x.retryOperation(ctx, func() error {
+			record = x.checker.BeginQuery(&query, false)
+			return runTransfer("backup", false, x.options.Addresses)
+		})
+		if err != nil {
+			return err
+		}
+		x.addCount("backups", 1)
+	}
+	_ = runTransfer("backup", true, x.options.Addresses) // It must leave the previous backup or a newer one.
+	record.MarkSnapshotTaken()
+
+	for !x.isLoadOver.Load() && sleepUntil(ctx, time.Now().Add(time.Second)) { // A restore would compete with the load.
+	}
+	if runTransfer("restore", true, x.options.RestoreAddresses) != nil {
+		if err := runTransfer("restore", false, x.options.RestoreAddresses); err != nil {
+			return err
+		}
+	}
+	return x.checkRestoredRows(ctx, random, record)
+}
+
+func (x *extendedRunner) checkRestoredRows(ctx context.Context, random *rand.Rand, record *history.Query) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	command, messages := newCommand(ctx, random, x.options.RestoreAddresses, "query", "--format=json", "--page-size=10000")
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return err
+	}
+	rowCount, err := record.CheckLines("the restored cluster", output)
+	x.addCount("restored_rows", rowCount)
+	return errors.Join(err, output.Close(), describeCommandError(command, messages, command.Wait()))
+}
