@@ -43,9 +43,11 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 			return err
 		}
 	}
-	// Scans and builds use at most CoreCount processors. The extra one keeps polling the network for appends.
-	runtime.GOMAXPROCS(environment.CoreCount + 1)
-	debug.SetMemoryLimit(config.MemoryBytes)
+	// Scans and builds use at most CoreCount processors. Pages are merged and sent outside that bound, so one
+	// extra processor would often be too busy to poll the network for appends.
+	runtime.GOMAXPROCS(environment.CoreCount + 2)
+	// The runtime's limit is soft, and omits the mapped executable.
+	debug.SetMemoryLimit(config.MemoryBytes - config.MemoryBytes/16)
 	for _, option := range options {
 		option(&environment)
 	}
