@@ -38,6 +38,8 @@ type Health struct {
 	RestoredGeneration uint64
 	// MissingCopies counts the assigned copies that are absent or damaged.
 	MissingCopies int
+	// CopysetBytes holds the size of the node's parts in each of its copysets.
+	CopysetBytes map[catalog.CopysetID]int64 `cbor:",omitempty"`
 	// RowRates holds the rows per second that clients have offered to each group since the last heartbeat.
 	RowRates map[row.GroupID]float32 `cbor:",omitempty"`
 }

@@ -25,7 +25,7 @@ type scheduler struct {
 	// observed holds when each condition that planning asked about was first observed to hold.
 	observed, previouslyObserved map[any]time.Time
 	activities                   atomic.Pointer[[]activity]
-	floorRaisedAt                time.Time
+	floorRaisedAt, rebalancedAt  time.Time
 	// recoveredAt holds when each recently suspected node was heard again, without a restart.
 	recoveredAt map[row.NodeID]time.Time
 	// sealing holds the IDs of the shards with a running seal.
@@ -82,7 +82,9 @@ func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
 		return s.planInitialization()
 	}
 	s.startSeals(ctx)
-	return slices.Concat(s.planNodeStates(), s.planRotations(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim())
+	return slices.Concat(
+		s.planNodeStates(), s.planRotations(), s.planRebalance(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim(),
+	)
 }
 
 func (s *scheduler) commit(ctx context.Context, edits ...catalog.Edit) {

@@ -152,7 +152,8 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 		status := files.GetStatus()
 		return control.Health{
 			IsDiskFailing: files.IsDiskFailing(), IsDiskLow: status.IsDiskLow,
-			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies, RowRates: writer.TakeRowRates(),
+			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies,
+			CopysetBytes: status.CopysetBytes, RowRates: writer.TakeRowRates(),
 		}
 	})
 	n.registerMetrics(files)

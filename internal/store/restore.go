@@ -46,7 +46,7 @@ func (s *Store) restoreCopies(ctx context.Context, assigned *assignment) {
 			startRestore(func(ctx context.Context) error { return s.Journals.Restore(ctx, shard) })
 		}
 	}
-	status.PartBytes = 0
+	status.PartBytes, status.CopysetBytes = 0, map[catalog.CopysetID]int64{}
 	for held := range assigned.getCopies(roleMember) {
 		s.mutex.Lock()
 		file := s.files[held.id]
@@ -54,6 +54,7 @@ func (s *Store) restoreCopies(ctx context.Context, assigned *assignment) {
 		s.mutex.Unlock()
 		if isPresent {
 			status.PartBytes += held.fileSize
+			status.CopysetBytes[held.copyset] += held.fileSize
 		} else {
 			startRestore(func(ctx context.Context) error { return s.restorePart(ctx, held) })
 		}

@@ -88,7 +88,9 @@ type Status struct {
 	RestoredGeneration uint64
 	MissingCopies      int
 	PartBytes          int64
-	IsDiskLow          bool
+	// CopysetBytes divides PartBytes by copyset.
+	CopysetBytes map[catalog.CopysetID]int64
+	IsDiskLow    bool
 }
 
 // Open lists the node's parts, removes unfinished files, and starts to answer other nodes.

@@ -1,6 +1,9 @@
 package scenarios
 
 import (
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -51,5 +54,30 @@ func TestShardCountFollowsBurst(t *testing.T) {
 				h.Errorf("group %d has the shards %v, expected more than two only in group 0", source.Group, source.Files)
 			}
 		}
+	})
+}
+
+func TestPartsMoveToAnEmptyNode(t *testing.T) {
+	options := newOptions(6)
+	options.Config.SealInterval = 20 * time.Millisecond // Nodes must then differ by 1 MiB.
+	options.Config.GroupCount = 24 // With one part in each group, no compaction writes to the empty node.
+	runScenario(t, options, func(h *harness) {
+		const emptyNode, rowCount = 6, 24
+		h.runAdminCommand(client.AdminDrain, client.AdminRequest{Node: emptyNode})
+		for number := range rowCount {
+			body := make([]byte, 150<<10)
+			_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(body)
+			h.appendLines(0, formatRow(number, number, time.Now(), hex.EncodeToString(body)))
+			h.waitPublished(number + 1)
+		}
+		before := h.startQuery(0, client.Query{Limit: 5})
+		h.runAdminCommand(client.AdminDrain, client.AdminRequest{Node: emptyNode, Cancel: true})
+		h.waitUntil("the empty node is in a copyset with rows", func() bool {
+			return slices.ContainsFunc(h.getCatalog().Sources, func(source client.Source) bool {
+				return source.Kind == client.KindSegment && slices.Contains(source.Nodes, emptyNode)
+			})
+		})
+		h.waitHealed(rowCount)
+		before.readToEnd(1, emptyNode-1).expectNumbers(getSequence(0, rowCount))
 	})
 }
