@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tovana/tollway/internal/failure"
 )
@@ -152,7 +153,7 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	entries, size := log.getEntriesAfter(low - 1)[:high-low], uint64(0)
 	for i, entry := range entries {
-		if size += uint64(len(entry.Data)); size > maxSize && i > 0 {
+		if size += uint64(proto.Size(entry)); size > maxSize && i > 0 {
 			return entries[:i:i], nil
 		}
 	}
