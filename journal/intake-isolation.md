@@ -22,8 +22,7 @@ from 15 s on 5,000 slow readers and 50 scans/s. One 45 s run each, of one binary
 
 `alternatives/idle-threads.patch` has the second. It was expected to win. A likely reason that it did not is that an idle
 thread still holds a Go processor and runtime locks, so everything that needs them waits at its priority. It also needs
-a privilege to return to the normal policy. A low-priority child process avoids both, and was **not built**: it would
-need its own copy of the journal index, the block cache and the file references.
+a privilege to return to the normal policy. A low-priority child process avoids both; see below.
 
 ## Slow readers
 
@@ -36,7 +35,64 @@ Unsent pages then stay in the process, so they get a tenth of the memory limit. 
 aborted. Making new pages wait would let slow readers stall fast ones, and a cursor can be sent again.
 
 A two-core run on the same VM gave 113 ms, but left the generator two cores, and its own send lag was 39 ms at p99.
-`docs/performance.md` has the figures from a larger machine.
+The figures below are from a quiet 32-core VM.
+
+## Go processors and kernel time slices
+
+With all that, the flooded p99 was within 50 ms but three times the quiet one: 30.5, 21.0 and 31.5 ms on one core, and
+22.2, 15.3 and 20.1 ms on two. Collections took 50 to 110 ms every 4 s, so they were the suspect. That was wrong.
+
+Each row is three runs of `scripts/isolation.sh --duration 36s --flood-start 10s`, with four such clusters side by side.
+The quiet p99 was 6 to 13 ms, except in two runs of the first round, when the host was busy.
+
+| Change | Flooded p99, ms | Flooded p50, ms |
+| --- | --- | --- |
+| None | 143, 20.9, 27.0 | 10.2, 4.0, 4.2 |
+| No garbage collection | 23.1, 50.5, 36.9 | 4.2, 4.9, 4.6 |
+| A quarter of the admission slots | 30.8, 43.8, 26.0 | 4.6, 4.5, 4.4 |
+| Two spare processors instead of one | 64.5, 17.1, 19.4 | 5.0, 3.3, 3.3 |
+| Six | 18.7, 24.8, 21.8 | 2.9, 3.2, 3.0 |
+| A kernel time slice of 100 µs | 57.4, 30.6, 22.4 | 6.4, 3.8, 4.2 |
+| **That slice, and two spare processors** | 14.9, 14.6, 13.4 | 3.2, 3.4, 3.3 |
+| That slice, and six | 36.1, 15.7, 15.8 | 4.7, 3.1, 3.1 |
+
+The likely reason is that pages are merged and sent outside the pool. They occupy the spare processor, and Go polls the network
+only when a processor has nothing to run. A second one gives the append a thread, and the short slice lets that thread preempt
+code that never yields. It needs no privilege.
+
+## A low-priority child process
+
+[`alternatives/child-process.sh`](alternatives/child-process.sh) is its best case: on each core, one process takes the appends
+and another, under `SCHED_IDLE`, takes the flood, and they exchange nothing. The flooded p99 was 35.4, 8.5 and 10.4 ms, against
+a quiet 28.6, 11.5 and 10.6 ms; the host was busy in the first run. So it isolates completely, and better than one process.
+
+It was not kept. Its two processes peaked at 1.2 to 1.4 GiB together, every query would cross a process boundary for the
+catalog and the journal, and an idle node would need two runtimes. Its pages also wait for every build: before the flood,
+their p99 was 0.5 to 1.3 s, against 32 to 86 ms in one process, although its backfill may not have been published by then.
+
+## Many nodes on one machine
+
+A pool cannot see the other nodes' scans. Each row is three runs of this, on 14 nodes that share four cores:
+
+    CLUSTER_SIZE=14 SERVER_CORES=0-3 DRIVER_CORES=4-7 NODE_ARGUMENTS="--cores 1 --memory-mib 512" scripts/latency.sh \
+        --rows-per-second 15000 --queries-per-second 15 --backfill-rows 1000000 --duration 32s --flood-start 10s --scan-flood 150
+
+| Option | Flooded append p99, ms | Flooded first page p50, s |
+| --- | --- | --- |
+| Yields only | 51, 27, 20 | 2.5, 2.0, 1.8 |
+| `SCHED_IDLE` threads instead | 95, 53, 48 | 4.6, 2.9, 2.7 |
+| Threads at nice 19 instead | 402, 220, 169 | 3.9, 1.6, 1.5 |
+| Scans pause on a contended core after 20 ms of run time | 66, 41, 21 | 3.0, 1.5, 1.5 |
+| **The same after 2 ms** | 31, 25, 17 | 1.6, 0.8, 0.9 |
+| Refuse new queries while a yield takes over 1 ms | 17, 15, 12 | 0.4, 0.6, 0.4 |
+| The same at 0.3 ms, which also refused up to 7% before the flood | 12, 13, 9 | 0.1, 0.1, 0.1 |
+| On a busier host, with the pause and the throttle for slow appends | 205, 38, 39 | 1.6, 1.2, 2.2 |
+| **The same, and an eighth of the new queries at once while a yield takes over 0.7 ms** | 56, 19, 19 | 0.5, 0.4, 0.4 |
+| The same, but that signal starts the throttle instead | 34, 22, 21 | 0.4, 0.6, 0.4 |
+
+The signal is the duration of `sched_yield`, which is the wait in this core's run queue, whoever causes it. Pauses alone gain
+little, because scans were only 15% of the CPU time, and calls most of the rest. Outright refusal is best for appends, but a
+node would then answer no query while another program keeps its machine busy.
 
 ## Order in the pool
 
