@@ -107,6 +107,20 @@ func (g *Generation) Parts() iter.Seq2[row.GroupID, *Part] {
 	}
 }
 
+// HasSameParts reports whether no edit between two generations has touched a part, a build or a copyset. It can
+// return false although none has.
+func (g *Generation) HasSameParts(other *Generation) bool {
+	return g.LastBuild == other.LastBuild && slices.Equal(g.Builds, other.Builds) && slices.Equal(g.Copysets, other.Copysets) &&
+		areEqualExcept(g.Retired, other.Retired, func(retired *Retirement) bool { return len(retired.Parts) == 0 }) &&
+		slices.EqualFunc(g.Groups, other.Groups, func(a, b *Group) bool {
+			return a == b || areEqualExcept(a.Segments, b.Segments, func(segment *Segment) bool { return len(segment.Parts) == 0 })
+		})
+}
+
+func areEqualExcept[T comparable](a, b []T, isIgnored func(T) bool) bool {
+	return slices.Equal(a, b) || slices.Equal(deleteCopy(a, isIgnored), deleteCopy(b, isIgnored))
+}
+
 // GetBuild returns the unfinished build, or nil.
 func (g *Generation) GetBuild(id BuildID) *Build {
 	return findFirst(g.Builds, func(build *Build) bool { return build.ID == id })

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -61,7 +62,7 @@ func EncodePage(parts []*Part) ([]byte, PartInfo) {
 	return content, describePage(parts, xxh3.Hash(content))
 }
 
-// PageRecords is the content of a page whose hash is checked.
+// PageRecords holds records of a page whose hash is checked.
 type PageRecords []byte
 
 // OpenPage returns the records of a page, or a Corrupt error if content does not have the hash in info.
@@ -74,15 +75,8 @@ func OpenPage(content []byte, info PartInfo) (PageRecords, error) {
 	return records, nil
 }
 
-// SelectParts decodes the parts that match.
-func (r PageRecords) SelectParts(isMatch func(PartID, CopysetID) bool) (parts []*Part) {
-	for encoded := range slices.Chunk(record(r), recordSize) {
-		if isMatch(encoded.getID(), encoded.getCopyset()) {
-			parts = append(parts, encoded.decodePart())
-		}
-	}
-	return parts
-}
+// All iterates over the records.
+func (r PageRecords) All() iter.Seq[Record] { return slices.Chunk(Record(r), recordSize) }
 
 // DecodePage returns the parts of a page, or a Corrupt error unless content is exactly the page that info describes.
 func DecodePage(content []byte, info PartInfo) ([]*Part, error) {
@@ -90,7 +84,10 @@ func DecodePage(content []byte, info PartInfo) ([]*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := records.SelectParts(func(PartID, CopysetID) bool { return true })
+	parts := make([]*Part, 0, len(records)/recordSize)
+	for record := range records.All() {
+		parts = append(parts, record.DecodePart())
+	}
 	if actual := describePage(parts, info.ContentHash); actual != info {
 		return nil, failure.Errorf(failure.Corrupt, "parts of a page add up to %+v, expected %+v", actual, info)
 	}

@@ -27,7 +27,7 @@ func (l PartList) MarshalBinary() ([]byte, error) {
 func (l *PartList) UnmarshalBinary(data []byte) error {
 	reader := row.Reader{Rest: data}
 	for *l = nil; len(reader.Rest) > recordSize && !reader.Failed; {
-		part := record(reader.Rest).decodePart()
+		part := Record(reader.Rest).DecodePart()
 		reader.Rest = reader.Rest[recordSize:]
 		part.Info.Page = PageInfo{int(reader.ReadUvarint()), int64(reader.ReadUvarint()), BuildID(reader.ReadUvarint())}
 		*l = append(*l, part)
@@ -40,8 +40,8 @@ func (l *PartList) UnmarshalBinary(data []byte) error {
 
 const recordSize = 12 * 8
 
-// record is the fixed-size encoding of a part.
-type record []byte
+// Record is the fixed-size encoding of a part.
+type Record []byte
 
 func appendRecord(dst []byte, part *Part) []byte {
 	info, summary := &part.Info, &part.Info.Summary
@@ -55,16 +55,22 @@ func appendRecord(dst []byte, part *Part) []byte {
 	return dst
 }
 
-func (r record) getWord(index int) uint64 { return binary.LittleEndian.Uint64(r[8*index:]) }
+func (r Record) getWord(index int) uint64 { return binary.LittleEndian.Uint64(r[8*index:]) }
 
-func (r record) getID() PartID { return PartID{BuildID(r.getWord(0)), uint32(r.getWord(1))} }
+// GetID returns the part's ID.
+func (r Record) GetID() PartID { return PartID{BuildID(r.getWord(0)), uint32(r.getWord(1))} }
 
-func (r record) getCopyset() CopysetID { return CopysetID(r.getWord(1) >> 32) }
+// GetCopyset returns the part's copyset.
+func (r Record) GetCopyset() CopysetID { return CopysetID(r.getWord(1) >> 32) }
 
-func (r record) decodePart() *Part {
-	return &Part{r.getID(), r.getCopyset(), PartInfo{
+// GetFileSize returns the part's file size.
+func (r Record) GetFileSize() int64 { return int64(r.getWord(8)) }
+
+// DecodePart returns all fields.
+func (r Record) DecodePart() *Part {
+	return &Part{r.GetID(), r.GetCopyset(), PartInfo{
 		Summary:  row.Summary{RowCount: r.getWord(2), Digest: r.getWord(3), MinTime: int64(r.getWord(4)), MaxTime: int64(r.getWord(5))},
 		MinShard: row.ShardID(r.getWord(6)), MaxShard: row.ShardID(r.getWord(7)),
-		FileSize: int64(r.getWord(8)), DecodedSize: r.getWord(9), ContentHash: r.getWord(10), MetadataHash: r.getWord(11),
+		FileSize: r.GetFileSize(), DecodedSize: r.getWord(9), ContentHash: r.getWord(10), MetadataHash: r.getWord(11),
 	}}
 }

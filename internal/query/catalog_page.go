@@ -18,6 +18,9 @@ const maxCachedParts = 1 << 18
 
 var catalogPageMethod = rpc.Method[[]sourceName, catalogPageResponse]{Name: "query.catalog_page", Class: rpc.ClassQuery}
 
+// pageParts maps catalog pages to parts that they list.
+type pageParts map[*source][]*catalog.Part
+
 type catalogPageResponse struct {
 	// Contents parallels the request.
 	Contents [][]byte
@@ -85,8 +88,8 @@ func (e *Engine) ReadCatalogPages(ctx context.Context, group row.GroupID, entrie
 }
 
 // loadCatalogPages returns the parts of every page, from the cache or from the page's holders.
-func (x *execution) loadCatalogPages(ctx context.Context, pages []*source) (map[*source][]*catalog.Part, error) {
-	loaded := make(map[*source][]*catalog.Part, len(pages))
+func (x *execution) loadCatalogPages(ctx context.Context, pages []*source) (pageParts, error) {
+	loaded := make(pageParts, len(pages))
 	var uncached []*source
 	for _, page := range pages {
 		var isCached bool

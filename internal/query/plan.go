@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -36,14 +37,6 @@ func newPartSource(group row.GroupID, part, listedIn *catalog.Part) *source {
 }
 
 func (s *source) isCatalogPage() bool { return s.part != nil && s.Info.IsPage() }
-
-// getFileCount returns the number of parts or shards that the source stands for.
-func (s *source) getFileCount() int {
-	if s.part != nil {
-		return s.Info.GetPartCount()
-	}
-	return 1
-}
 
 func (s *source) getName() string {
 	if s.part != nil {
@@ -80,20 +73,41 @@ type round struct {
 // planRound returns the next stretch of remaining. It has the sources whose bounds span the scan position, and
 // those that the scan enters next, up to rowBudget rows. The stretch ends where the first other source begins.
 func (x *execution) planRound(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
-	// A catalog page first counts as one large source, so that a round loads only the pages that it reaches.
-	planned, err := x.selectNearest(remaining, rowBudget, x.visitResidentSources)
+	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
+		// The ordinary plan does not need every copyset, and names the source that is unreadable.
+		planned, err := x.planLookupRound(ctx, remaining, rowBudget)
+		if _, isUnreadable := errors.AsType[*unreadableError](err); !isUnreadable {
+			return planned, err
+		}
+	}
+	return x.planThroughPages(ctx, remaining, rowBudget, 1, func(ctx context.Context, pages []*source, _ row.Range) (pageParts, error) {
+		return x.loadCatalogPages(ctx, pages)
+	})
+}
+
+// planThroughPages first plans with each catalog page as one large source, so that it lists only the pages that the
+// round reaches. In that plan a paged part counts as pagedPartWeight sources.
+func (x *execution) planThroughPages(
+	ctx context.Context, remaining row.Range, rowBudget uint64, pagedPartWeight float64,
+	listParts func(context.Context, []*source, row.Range) (pageParts, error),
+) (round, error) {
+	planned, err := x.selectNearest(remaining, rowBudget, pagedPartWeight, x.visitResidentSources)
 	if err != nil || !slices.ContainsFunc(planned.sources, (*source).isCatalogPage) {
 		return planned, err
 	}
-	return x.selectNearest(planned.keys, rowBudget, func(isRelevant boundsTest, visit func(*source)) error {
-		return x.visitSources(ctx, isRelevant, visit)
+	return x.selectNearest(planned.keys, rowBudget, 1, func(isRelevant boundsTest, visit func(*source)) error {
+		return x.visitThroughPages(isRelevant, visit, func(pages []*source) (pageParts, error) { return listParts(ctx, pages, planned.keys) })
 	})
+}
+
+func (x *execution) getSourceLimit() int {
+	return max(minSourceLimit, sourceLimitPerNode*len(x.generation.Nodes))
 }
 
 // boundsTest reports whether a source with these inclusive time bounds can matter.
 type boundsTest func(minTime, maxTime int64) bool
 
-func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, visitAll func(boundsTest, func(*source)) error) (round, error) {
+func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, pagedPartWeight float64, visitAll func(boundsTest, func(*source)) error) (round, error) {
 	// getEntry maps the time at which the scan enters a source to a number that rises in scan order.
 	getEntry, position := func(minTime, _ int64) int64 { return minTime }, remaining.Low.Time
 	if x.cursor.Query.Descending {
@@ -102,14 +116,17 @@ func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, visitAl
 	planned := round{keys: remaining}
 	var entering []*source
 	horizon, keptCount := int64(math.MaxInt64), 0
-	sourceLimit := max(minSourceLimit, sourceLimitPerNode*len(x.generation.Nodes))
 	keepNearest := func() {
 		slices.SortFunc(entering, func(a, b *source) int {
 			return cmp.Compare(getEntry(a.minTime, a.maxTime), getEntry(b.minTime, b.maxTime))
 		})
-		fileCount, rowCount := 0, uint64(0)
+		sourceCount, rowCount := 0.0, uint64(0)
 		for index, next := range entering {
-			if fileCount, rowCount = fileCount+next.getFileCount(), rowCount+next.rowCount; fileCount > sourceLimit || rowCount > rowBudget {
+			weight := 1.0
+			if next.isCatalogPage() {
+				weight = max(weight, pagedPartWeight*float64(next.Info.Page.PartCount))
+			}
+			if sourceCount, rowCount = sourceCount+weight, rowCount+next.rowCount; sourceCount > float64(x.getSourceLimit()) || rowCount > rowBudget {
 				entering, horizon = entering[:index], getEntry(next.minTime, next.maxTime)
 				break
 			}
@@ -141,6 +158,10 @@ func (x *execution) selectNearest(remaining row.Range, rowBudget uint64, visitAl
 // visitSources visits each part and shard prefix of the snapshot whose bounds pass isRelevant. The generation names
 // one source per window, so no position is visited twice.
 func (x *execution) visitSources(ctx context.Context, isRelevant boundsTest, visit func(*source)) error {
+	return x.visitThroughPages(isRelevant, visit, func(pages []*source) (pageParts, error) { return x.loadCatalogPages(ctx, pages) })
+}
+
+func (x *execution) visitThroughPages(isRelevant boundsTest, visit func(*source), listParts func([]*source) (pageParts, error)) error {
 	var pages []*source
 	visitor := x.newSourceVisitor(isRelevant, func(entry *source) {
 		if entry.isCatalogPage() {
@@ -152,7 +173,7 @@ func (x *execution) visitSources(ctx context.Context, isRelevant boundsTest, vis
 	if err := visitor.visitGeneration(); err != nil {
 		return err
 	}
-	loaded, err := x.loadCatalogPages(ctx, pages)
+	loaded, err := listParts(pages)
 	if err != nil {
 		return err
 	}

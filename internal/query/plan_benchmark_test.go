@@ -26,13 +26,13 @@ func BenchmarkHistory(b *testing.B) {
 			{"busiest-group-1h-old", []row.GroupID{0}, history / 2, time.Hour, roundGrowth * DefaultLimit},
 			{"all-groups-1h", nil, 0, time.Hour, roundGrowth * DefaultLimit},
 			{"all-groups-14d", nil, 0, 14 * day, roundGrowth * DefaultLimit},
-			{"lookup-14d", nil, 0, 14 * day, maxRowBudget},
-			{"lookup-1h-old", nil, history / 2, time.Hour, maxRowBudget},
+			{"widest-round-14d", nil, 0, 14 * day, maxRowBudget},
+			{"widest-round-1h-old", nil, history / 2, time.Hour, maxRowBudget},
 		} {
 			b.Run(fmt.Sprintf("%dd/%s", history/day, test.name), func(b *testing.B) {
 				end := fleet.Now - int64(test.age)
 				x := newFleetExecution(fleet, Query{Groups: test.groups, Start: end - int64(test.length), End: end, Descending: true})
-				pages, _ := x.selectNearest(x.cursor.Remaining, test.rowBudget, x.visitResidentSources)
+				pages, _ := x.selectNearest(x.cursor.Remaining, test.rowBudget, 1, x.visitResidentSources)
 				for _, page := range pages.sources {
 					if page.isCatalogPage() {
 						x.catalogPages.addParts(page.Part, fleet.Pages[page.Part]())
@@ -60,7 +60,7 @@ func newFleetExecution(fleet *catalogtest.Fleet, query Query) *execution {
 		}
 	}
 	return &execution{
-		Engine: &Engine{catalogPages: newCatalogPageCache()}, generation: fleet.Generation,
+		Engine: NewEngine(Config{CoreCount: 1}), generation: fleet.Generation,
 		cursor: cursor{Query: query, Snapshot: snapshot, Remaining: row.NewTimeRange(query.Start, query.End)},
 	}
 }

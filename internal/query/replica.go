@@ -40,6 +40,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 	findMethod.Handle(files.Endpoint, r.handleFind)
 	countMethod.Handle(files.Endpoint, r.handleCount)
 	catalogPageMethod.Handle(files.Endpoint, r.handleCatalogPage)
+	lookupMethod.Handle(files.Endpoint, r.handleLookup)
 	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r.indexes.run
 }

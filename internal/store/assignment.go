@@ -26,28 +26,33 @@ const (
 	roleMember
 )
 
-// heldCopy is what a node remembers about each part or page that it must hold.
+// heldCopy names a part or page that the node must hold. Exactly one of resident and record is set.
 type heldCopy struct {
-	id       catalog.PartID
-	fileSize int64
-	copyset  catalog.CopysetID
 	group    row.GroupID
+	id       catalog.PartID
+	copyset  catalog.CopysetID
+	fileSize int64
+	resident *catalog.Part
+	record   catalog.Record
 }
 
-func newHeldCopy(group row.GroupID, part *catalog.Part) heldCopy {
-	return heldCopy{part.ID, part.Info.FileSize, part.Copyset, group}
+func (c heldCopy) getPart() *catalog.Part {
+	if c.resident != nil {
+		return c.resident
+	}
+	return c.record.DecodePart()
 }
 
 // pageListing holds the parts of one page that are in some copysets.
 type pageListing struct {
-	copies   []heldCopy
+	records  catalog.PageRecords
 	copysets []catalog.CopysetID
 	// copysetCount is the size of the copyset table when the page was read. The page names no later copyset.
 	copysetCount int
 }
 
 func (l *pageListing) coversCopysets(copysets []catalog.CopysetID) bool {
-	return !slices.ContainsFunc(copysets, func(id catalog.CopysetID) bool {
+	return l != nil && !slices.ContainsFunc(copysets, func(id catalog.CopysetID) bool {
 		_, isListed := slices.BinarySearch(l.copysets, id)
 		return !isListed && int(id) < l.copysetCount
 	})
@@ -56,6 +61,8 @@ func (l *pageListing) coversCopysets(copysets []catalog.CopysetID) bool {
 // assignment holds the copies that one generation assigns to this node. It is immutable.
 type assignment struct {
 	generation *catalog.Generation
+	// version changes whenever the copies, the builds or the retired parts can have changed.
+	version uint64
 	// roles is indexed by CopysetID.
 	roles    []role
 	listings map[catalog.PartID]*pageListing
@@ -64,18 +71,28 @@ type assignment struct {
 	err         error
 }
 
+// passInput identifies all that a pass over the parts depends on. A pass that left nothing to do is not repeated
+// for the same input, so an idle node does not walk its files.
+type passInput struct{ assignmentVersion, filesVersion uint64 }
+
+func (s *Store) getPassInput(assigned *assignment) passInput {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return passInput{assigned.version, s.filesVersion}
+}
+
 // getCopies iterates over the copies for which the node has at least the given role.
 func (a *assignment) getCopies(minRole role) iter.Seq[heldCopy] {
 	return func(yield func(heldCopy) bool) {
 		for group, part := range a.generation.Parts() {
-			if a.roles[part.Copyset] >= minRole && !yield(newHeldCopy(group, part)) {
+			if a.roles[part.Copyset] >= minRole && !yield(heldCopy{group, part.ID, part.Copyset, part.Info.FileSize, part, nil}) {
 				return
 			}
 			if !part.Info.IsPage() || a.listings[part.ID] == nil {
 				continue
 			}
-			for _, held := range a.listings[part.ID].copies {
-				if a.roles[held.copyset] >= minRole && !yield(held) {
+			for record := range a.listings[part.ID].records.All() {
+				if a.roles[record.GetCopyset()] >= minRole && !yield(heldCopy{group, record.GetID(), record.GetCopyset(), record.GetFileSize(), nil, record}) {
 					return
 				}
 			}
@@ -90,9 +107,16 @@ func (s *Store) getAssignment(ctx context.Context) (*assignment, error) {
 		return nil, err
 	}
 	defer s.listingLock.Release(1)
-	generation := s.Catalog.Current()
+	generation, previous := s.Catalog.Current(), s.assigned.Load()
+	if len(previous.unreadPages) == 0 && generation.HasSameParts(previous.generation) {
+		unchanged := *previous
+		unchanged.generation = generation
+		s.assigned.Store(&unchanged)
+		return &unchanged, nil
+	}
 	result := &assignment{
-		generation: generation, roles: make([]role, len(generation.Copysets)), listings: make(map[catalog.PartID]*pageListing, len(s.listings)),
+		generation: generation, version: previous.version + 1, roles: make([]role, len(generation.Copysets)),
+		listings: make(map[catalog.PartID]*pageListing, len(previous.listings)),
 	}
 	var copysets []catalog.CopysetID
 	for index, copyset := range generation.Copysets {
@@ -106,9 +130,6 @@ func (s *Store) getAssignment(ctx context.Context) (*assignment, error) {
 		}
 		copysets = append(copysets, catalog.CopysetID(index))
 	}
-	if len(copysets) == 0 {
-		return result, nil
-	}
 	var mutex sync.Mutex
 	var streams errgroup.Group
 	streams.SetLimit(listingStreams)
@@ -120,10 +141,10 @@ func (s *Store) getAssignment(ctx context.Context) (*assignment, error) {
 		}
 	}
 	for group, page := range generation.Parts() {
-		if !page.Info.IsPage() {
+		if !page.Info.IsPage() || len(copysets) == 0 {
 			continue
 		}
-		if listing := s.listings[page.ID]; listing != nil && listing.coversCopysets(copysets) {
+		if listing := previous.listings[page.ID]; listing.coversCopysets(copysets) {
 			addListing(page, listing)
 			continue
 		}
@@ -137,18 +158,22 @@ func (s *Store) getAssignment(ctx context.Context) (*assignment, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	s.listings = result.listings
+	s.assigned.Store(result)
 	return result, nil
 }
 
 func (s *Store) listPage(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) (*pageListing, error) {
-	parts, err := s.selectParts(ctx, generation, group, request)
+	records, err := s.selectRecords(ctx, generation, group, request)
 	if err != nil {
 		return nil, err
 	}
-	listing := &pageListing{make([]heldCopy, len(parts)), request.Copysets, len(generation.Copysets)}
-	for index, part := range parts {
-		listing.copies[index] = newHeldCopy(group, part)
+	return &pageListing{records, request.Copysets, len(generation.Copysets)}, nil
+}
+
+// GetListing returns records of a page that include all those in copysets, if the node has them.
+func (s *Store) GetListing(page catalog.PartID, copysets []catalog.CopysetID) (catalog.PageRecords, bool) {
+	if listing := s.assigned.Load().listings[page]; listing.coversCopysets(copysets) {
+		return listing.records, true
 	}
-	return listing, nil
+	return nil, false
 }

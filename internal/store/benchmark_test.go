@@ -46,8 +46,9 @@ func benchmarkPasses(b *testing.B, fleet *catalogtest.Fleet) {
 	network := memnet.New(0)
 	holder := rpc.NewEndpoint(network.Host("holder"), holderAddress, config.Logger)
 	defer holder.Close()
-	selectMethod.Handle(holder, func(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
-		return new(slices.DeleteFunc(fleet.Pages[request.Page.ID](), func(part *catalog.Part) bool { return !request.isMatch(part.ID, part.Copyset) })), nil
+	selectMethod.Handle(holder, func(_ context.Context, request *selectRequest) (*catalog.PageRecords, error) {
+		records, err := catalog.OpenPage(catalog.EncodePage(fleet.Pages[request.Page.ID]()))
+		return new(request.filterRecords(records)), err
 	})
 	check(holder.Listen())
 	for _, node := range fleet.Generation.Nodes {
@@ -88,13 +89,20 @@ func benchmarkPasses(b *testing.B, fleet *catalogtest.Fleet) {
 		name string
 		run  func(context.Context, *assignment)
 	}{{"reclaim", s.deleteDeadParts}, {"restore", s.restoreCopies}, {"list-directory", s.findRemovedFiles}} {
-		b.Run(pass.name, func(b *testing.B) {
-			for b.Loop() {
-				assigned, err = s.getAssignment(b.Context())
-				check(err)
-				pass.run(b.Context(), assigned)
-			}
-		})
+		for _, state := range []string{"changed", "idle"} {
+			b.Run(pass.name+"/"+state, func(b *testing.B) {
+				for b.Loop() {
+					next := *s.Catalog.Current()
+					if state == "changed" {
+						next.LastBuild++
+					}
+					s.Catalog = fixedCatalog{generation: &next}
+					assigned, err = s.getAssignment(b.Context())
+					check(err)
+					pass.run(b.Context(), assigned)
+				}
+			})
+		}
 	}
 	if status := s.GetStatus(); len(s.files) != len(copies) || status.MissingCopies > 0 {
 		b.Fatalf("the node has %d files and the status %+v, expected %d files and no missing copy", len(s.files), status, len(copies))

@@ -16,17 +16,22 @@ import (
 // selectTimeout bounds the wait for one holder of a page, and for the catalog leader.
 const selectTimeout = 5 * time.Second
 
-var selectMethod = rpc.Method[selectRequest, []*catalog.Part]{Name: "store.select", Class: rpc.ClassBulk}
+var selectMethod = rpc.Method[selectRequest, catalog.PageRecords]{Name: "store.select", Class: rpc.ClassBulk}
 
-// selectRequest asks a holder of Page for its parts that are in one of Copysets or have the ID Part.
+// selectRequest asks a holder of Page for the records of its parts that are in one of Copysets or have the ID Part.
 type selectRequest struct {
 	Page     *catalog.Part
 	Copysets []catalog.CopysetID
 	Part     catalog.PartID
 }
 
-func (r *selectRequest) isMatch(id catalog.PartID, copyset catalog.CopysetID) bool {
-	return id == r.Part || slices.Contains(r.Copysets, copyset)
+func (r *selectRequest) filterRecords(records catalog.PageRecords) (selected catalog.PageRecords) {
+	for record := range records.All() {
+		if record.GetID() == r.Part || slices.Contains(r.Copysets, record.GetCopyset()) {
+			selected = append(selected, record...)
+		}
+	}
+	return selected
 }
 
 // pageError reports that no holder could read a page.
@@ -47,22 +52,22 @@ func (s *Store) ReadLocalPage(id catalog.PartID, info catalog.PartInfo) (content
 	return content, records, err
 }
 
-func (s *Store) handleSelect(_ context.Context, request *selectRequest) (*[]*catalog.Part, error) {
+func (s *Store) handleSelect(_ context.Context, request *selectRequest) (*catalog.PageRecords, error) {
 	_, records, err := s.ReadLocalPage(request.Page.ID, request.Page.Info)
-	return new(records.SelectParts(request.isMatch)), err
+	return new(request.filterRecords(records)), err
 }
 
-func (s *Store) selectParts(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) ([]*catalog.Part, error) {
-	var parts *[]*catalog.Part
+func (s *Store) selectRecords(ctx context.Context, generation *catalog.Generation, group row.GroupID, request *selectRequest) (catalog.PageRecords, error) {
+	var records *catalog.PageRecords
 	if err := s.askHolders(generation, request.Page, func(address string) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, selectTimeout)
 		defer cancel()
-		parts, err = selectMethod.Call(ctx, s.Endpoint, address, request)
+		records, err = selectMethod.Call(ctx, s.Endpoint, address, request)
 		return err
 	}); err != nil {
 		return nil, &pageError{group, request.Page.ID, err}
 	}
-	return *parts, nil
+	return *records, nil
 }
 
 // ignoreLostPage returns nil for the error of a page that has no good copy, since waiting cannot bring it back. A
@@ -118,9 +123,9 @@ func (s *Store) locatePart(ctx context.Context, generation *catalog.Generation, 
 			if !page.MayList(id) {
 				continue
 			}
-			parts, pageErr := s.selectParts(ctx, generation, group, &selectRequest{Page: page, Part: id})
-			if len(parts) > 0 {
-				return parts[0], page, nil
+			records, pageErr := s.selectRecords(ctx, generation, group, &selectRequest{Page: page, Part: id})
+			if len(records) > 0 {
+				return catalog.Record(records).DecodePart(), page, nil
 			}
 			err = cmp.Or(err, s.ignoreLostPage(ctx, pageErr))
 		}

@@ -50,8 +50,13 @@ func (s *Store) reconcileJournals(ctx context.Context) {
 // deleteDeadParts deletes the files of builds that the catalog allocated and has since ended, unless it lists them
 // for this node or a page that was not read can list them. A build that is newer than this node's generation is safe.
 func (s *Store) deleteDeadParts(ctx context.Context, assigned *assignment) {
-	generation, dead := assigned.generation, map[catalog.PartID]bool{}
+	generation, input := assigned.generation, s.getPassInput(assigned)
+	if input == s.reclaimed {
+		return
+	}
+	s.reclaimed = input
 	s.mutex.Lock()
+	dead := make(map[catalog.PartID]bool, len(s.files))
 	for id, file := range s.files {
 		if id.Build <= generation.LastBuild && !file.isWriting {
 			dead[id] = true
@@ -79,10 +84,12 @@ func (s *Store) deleteDeadParts(ctx context.Context, assigned *assignment) {
 		}
 		if err := s.FS.Remove(getPartPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.Logger.Warn("cannot delete a dead part", "part", id.String(), "error", err)
+			s.reclaimed = passInput{}
 			continue
 		}
 		s.mutex.Lock()
 		delete(s.files, id)
+		s.filesVersion++
 		s.handles.Remove(id)
 		s.mutex.Unlock()
 		if !schedule.Sleep(ctx, deletionPause) {

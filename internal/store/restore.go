@@ -46,17 +46,20 @@ func (s *Store) restoreCopies(ctx context.Context, assigned *assignment) {
 			startRestore(func(ctx context.Context) error { return s.Journals.Restore(ctx, shard) })
 		}
 	}
-	status.PartBytes, status.CopysetBytes = 0, map[catalog.CopysetID]int64{}
-	for held := range assigned.getCopies(roleMember) {
-		s.mutex.Lock()
-		file := s.files[held.id]
-		isPresent := file != nil && !file.isWriting && !file.isDamaged
-		s.mutex.Unlock()
-		if isPresent {
-			status.PartBytes += held.fileSize
-			status.CopysetBytes[held.copyset] += held.fileSize
-		} else {
-			startRestore(func(ctx context.Context) error { return s.restorePart(ctx, held) })
+	if input := s.getPassInput(assigned); input != s.restored {
+		s.restored, status.PartBytes, status.CopysetBytes = input, 0, map[catalog.CopysetID]int64{}
+		for held := range assigned.getCopies(roleMember) {
+			s.mutex.Lock()
+			file := s.files[held.id]
+			isPresent := file != nil && !file.isWriting && !file.isDamaged
+			s.mutex.Unlock()
+			if isPresent {
+				status.PartBytes += held.fileSize
+				status.CopysetBytes[held.copyset] += held.fileSize
+			} else {
+				s.restored = passInput{}
+				startRestore(func(ctx context.Context) error { return s.restorePart(ctx, held.group, held.getPart()) })
+			}
 		}
 	}
 	if err := errors.Join(streams.Wait(), assigned.err); err == nil {
@@ -69,20 +72,15 @@ func (s *Store) restoreCopies(ctx context.Context, assigned *assignment) {
 	s.status.Store(&status)
 }
 
-func (s *Store) restorePart(ctx context.Context, held heldCopy) error {
-	generation := s.Catalog.Current()
-	part, err := s.FindPart(ctx, generation, held.group, held.id)
-	if part == nil {
-		return err
-	}
-	content, err := s.ReadPart(ctx, generation, part)
+func (s *Store) restorePart(ctx context.Context, group row.GroupID, part *catalog.Part) error {
+	content, err := s.ReadPart(ctx, s.Catalog.Current(), part)
 	if err == nil {
 		if err = s.writePart(part.ID, content); err == nil {
 			s.restoredCopies.Inc()
 			pace(ctx, part.Info.FileSize, restoreBytesPerSecond)
 		}
 	} else if content != nil && failure.GetCode(err) == failure.Missing {
-		s.rebuildMetadata(ctx, held.group, part)
+		s.rebuildMetadata(ctx, group, part)
 	}
 	return err
 }

@@ -90,12 +90,13 @@ func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, 
 		result.CheckedBytes += byteCount
 	}
 	for held := range assigned.getCopies(roleMember) {
-		damage, err := s.checkCopy(ctx, held)
-		if damage != nil {
-			s.ReportError(held.id, failure.Errorf(failure.Corrupt, "scrub: %w", damage))
-			result.Damaged = append(result.Damaged, DamagedCopy{Group: held.group, Part: held.id, Cause: damage.Error()})
+		if err := s.checkPart(held.getPart()); err != nil {
+			current, findErr := s.FindPart(ctx, s.Catalog.Current(), held.group, held.id)
+			if unchecked = cmp.Or(unchecked, findErr); current != nil {
+				s.ReportError(held.id, failure.Errorf(failure.Corrupt, "scrub: %w", err))
+				result.Damaged = append(result.Damaged, DamagedCopy{Group: held.group, Part: held.id, Cause: err.Error()})
+			}
 		}
-		unchecked = cmp.Or(unchecked, err)
 		result.CheckedCopies++
 		result.CheckedBytes += held.fileSize
 		if !pace(ctx, held.fileSize+scrubOpenCost, bytesPerSecond) {
@@ -105,20 +106,10 @@ func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, 
 	return result, cmp.Or(ctx.Err(), unchecked)
 }
 
-// checkCopy returns the damage of a copy whose part still serves, or err if the part's page is unreadable.
-func (s *Store) checkCopy(ctx context.Context, held heldCopy) (damage, err error) {
-	part, err := s.FindPart(ctx, s.Catalog.Current(), held.group, held.id)
-	if part == nil {
-		return nil, err
+func (s *Store) checkPart(part *catalog.Part) error {
+	file, err := s.openFile(part.ID)
+	if err != nil {
+		return err
 	}
-	file, damage := s.openFile(part.ID)
-	if damage == nil {
-		damage = errors.Join(checkHashes(file, part.Info), file.Close())
-	}
-	if damage != nil {
-		if part, err = s.FindPart(ctx, s.Catalog.Current(), held.group, held.id); part == nil {
-			return nil, err
-		}
-	}
-	return damage, nil
+	return errors.Join(checkHashes(file, part.Info), file.Close())
 }

@@ -62,14 +62,18 @@ type Config struct {
 // Store holds the part files of one node.
 type Store struct {
 	Config
-	// mutex guards files and handles. It is never held during a read, a write or a sync.
-	mutex   sync.Mutex
-	files   map[catalog.PartID]*partFile
-	handles *simplelru.LRU[catalog.PartID, *Handle]
+	// mutex guards files, filesVersion and handles. It is never held during a read, a write or a sync.
+	mutex sync.Mutex
+	files map[catalog.PartID]*partFile
+	// filesVersion changes when a file is written, deleted or found damaged.
+	filesVersion uint64
+	handles      *simplelru.LRU[catalog.PartID, *Handle]
 
-	// listings holds this node's share of each page. listingLock guards it, and is held during calls to other nodes.
-	listings    map[catalog.PartID]*pageListing
+	// assigned is the latest assignment. listingLock serializes its updates, which call other nodes.
+	assigned    atomic.Pointer[assignment]
 	listingLock *semaphore.Weighted
+	// reclaimed and restored are the inputs of the last passes that left nothing to do. Each belongs to its pass.
+	reclaimed, restored passInput
 
 	status         atomic.Pointer[Status]
 	writeFailedAt  atomic.Pointer[time.Time]
@@ -102,6 +106,7 @@ func Open(config Config) (*Store, error) {
 		damagedCopies:  metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_damaged_parts_total", Help: "Local part copies found missing or corrupt."}),
 	}
 	store.status.Store(&Status{})
+	store.assigned.Store(&assignment{generation: &catalog.Generation{}})
 	store.writeFailedAt.Store(&time.Time{})
 	var err error
 	if store.handles, err = simplelru.NewLRU(maxOpenParts, func(_ catalog.PartID, handle *Handle) { handle.Release() }); err != nil {
@@ -177,6 +182,7 @@ func (s *Store) writePart(id catalog.PartID, content []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files[id] = &partFile{isDamaged: err != nil}
+	s.filesVersion++
 	s.handles.Remove(id)
 	return err
 }
@@ -191,6 +197,7 @@ func (s *Store) ReportError(id catalog.PartID, err error) {
 	isNew := file != nil && !file.isWriting && !file.isDamaged
 	if isNew {
 		file.isDamaged = true
+		s.filesVersion++
 	}
 	s.handles.Remove(id)
 	s.mutex.Unlock()

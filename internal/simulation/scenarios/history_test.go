@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -232,5 +233,47 @@ func TestRetentionDeletesAPageWithItsParts(t *testing.T) {
 		p := h.startQuery(0, client.Query{Limit: 10})
 		h.waitUntil("retention deletes every file", func() bool { return len(h.listFiles("segments", 0)) == 0 })
 		h.expectError(p.readNext(1), http.StatusGone, "gone")
+	})
+}
+
+func TestLookupFindsPagedRowsOrReportsTheirLoss(t *testing.T) {
+	runScenario(t, newPagingOptions(5), func(h *harness) {
+		// Each window has a part for the current time and one for late rows, with one row of each trace.
+		const windowCount = 7
+		formatSpan := func(number, trace int, rowTime time.Time) string {
+			return fmt.Sprintf(`{"group":0,"time":%d,"trace_id":"%032x","attributes":{"n":%d}}`, rowTime.UnixNano(), trace, number)
+		}
+		for window := range windowCount {
+			h.appendLines(0, formatSpan(window, 1, time.Now().Add(-time.Hour)), formatSpan(windowCount+window, 2+window%2, time.Now()))
+			time.Sleep(time.Second)
+		}
+		h.waitPaged()
+		lookUp := func(trace int) client.Query {
+			return client.Query{Query: fmt.Sprintf("trace_id=%032x", trace), Limit: 3}
+		}
+		expectTraces := func() {
+			h.expectQuery(lookUp(1), getSequence(0, windowCount))
+			h.expectQuery(lookUp(3), []int{8, 10, 12})
+			h.expectQuery(lookUp(4), nil)
+		}
+		time.Sleep(time.Second)
+		if page := h.startQuery(0, lookUp(4)).page; slices.ContainsFunc(page.Coverage.Sources, func(source client.CoveredSource) bool { return source.Kind == client.KindSegment }) {
+			h.Fatalf("a lookup without a match planned the sources %+v, expected no part", page.Coverage.Sources)
+		}
+		expectTraces()
+		for _, node := range h.Nodes {
+			node.Crash()
+			expectTraces()
+			h.startStopped()
+		}
+		_, parts := h.waitPaged()
+		for _, part := range parts {
+			if part.name == parts[0].name {
+				h.removeFile(part)
+			}
+		}
+		h.restartAll()
+		_, err := h.getClient(0).Query(h.Context(), lookUp(4))
+		h.expectError(err, http.StatusServiceUnavailable, "unavailable")
 	})
 }
