@@ -18,16 +18,16 @@ Numeric label filters remain a superset, because a value that does not convert k
 
 ## Mapping names back
 
-Loki replaces every punctuation character with `_`, which cannot be inverted, and block filters are keyed by the exact key.
+Loki replaces every punctuation character with `_`, which cannot be inverted, and block filters were keyed by the exact key.
 
 | Option | Result |
 | --- | --- |
 | Match keys by pattern at the replicas | Loses block skipping for every selector. |
 | List the keys of the range first | A scan before each query. |
-| Enumerate dots and underscores, and escape all other keys (chosen) | At most 32 keys per label and section. `app/tier` has an ugly name. |
+| Enumerate dots and underscores, and escape all other keys (the first version) | Up to 32 predicates per label and section. `app/tier` was `U__app_2f_tier`, and Loki's `app_tier` silently found nothing. |
+| Key the block filters by the label name, and compare label names at the replicas (chosen) | One predicate per label and section. Keys with one label name share tokens and bounds, which can only skip fewer blocks. |
 
-Fuzzing found that Prometheus's `UnescapeName` does not read six hexadecimal digits. Such keys, which include those with
-invalid UTF-8, are shown but a filter on them is an error.
+The wrong guess was that matching by pattern must lose block skipping: the index only has to be keyed by the coarser name.
 
 ## Windows
 

@@ -54,9 +54,9 @@ func (p *Predicate) matchesRow(r row.Row) bool {
 		isMatch = p.Matches(row.Value{Kind: row.KindInt, Data: binary.AppendVarint(nil, int64(r.Key.Node))})
 	case ScopeTop:
 		isMatch, _ = p.matchSection(r, row.SectionTop)
-	case ScopeAttributes:
+	case ScopeAttributes, ScopeAttributesLabel:
 		isMatch, _ = p.matchSection(r, row.SectionAttributes)
-	case ScopeResource:
+	case ScopeResource, ScopeResourceLabel:
 		isMatch, _ = p.matchSection(r, row.SectionResource)
 	case ScopeBare:
 		if isMatch, isPresent = p.matchSection(r, row.SectionAttributes); !isPresent {
@@ -70,7 +70,7 @@ func (p *Predicate) matchesRow(r row.Row) bool {
 func (p *Predicate) matchSection(r row.Row, section row.Section) (isMatch, isPresent bool) {
 	for _, record := range [...]row.Record{r.Own, r.Shared} {
 		for field := range record.Fields() {
-			if field.Section == section && string(field.Name) == p.Name {
+			if field.Section == section && (Field{p.Scope, p.Name}).Selects(section, field.Name) {
 				if p.Matches(field.Value) {
 					return true, true
 				}

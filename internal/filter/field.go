@@ -30,7 +30,7 @@ func (f Field) GetValue(r row.Row) (row.Value, bool) {
 	// Attributes are in the own record and the resource is in the shared one, so a bare name finds attributes first.
 	for _, record := range [...]row.Record{r.Own, r.Shared} {
 		for field := range record.Fields() {
-			if string(field.Name) == f.Name && f.Scope.hasSection(field.Section) {
+			if f.Selects(field.Section, field.Name) {
 				return field.Value, true
 			}
 		}
@@ -38,12 +38,21 @@ func (f Field) GetValue(r row.Row) (row.Value, bool) {
 	return row.Value{}, false
 }
 
-func (s Scope) hasSection(section row.Section) bool {
+// Selects reports whether f names the stored field that has this section and key.
+func (f Field) Selects(section row.Section, key []byte) bool {
+	if f.Scope == ScopeAttributesLabel || f.Scope == ScopeResourceLabel {
+		return f.Scope.HasSection(section) && HasLabelName(key, f.Name)
+	}
+	return string(key) == f.Name && f.Scope.HasSection(section)
+}
+
+// HasSection reports whether a predicate of the scope looks for its field in section.
+func (s Scope) HasSection(section row.Section) bool {
 	switch section {
 	case row.SectionAttributes:
-		return s == ScopeAttributes || s == ScopeBare
+		return s == ScopeAttributes || s == ScopeAttributesLabel || s == ScopeBare
 	case row.SectionResource:
-		return s == ScopeResource || s == ScopeBare
+		return s == ScopeResource || s == ScopeResourceLabel || s == ScopeBare
 	}
 	return s == ScopeTop
 }

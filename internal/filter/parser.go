@@ -230,13 +230,16 @@ func (p *parser) consumeOperator() string {
 	return operator
 }
 
+var prefixScopes = map[string]Scope{
+	"attributes": ScopeAttributes, "resource": ScopeResource, "attributes_label": ScopeAttributesLabel, "resource_label": ScopeResourceLabel,
+}
+
 // resolveField returns the scope of a field and its name in that scope.
 func resolveField(field string, isQuoted bool) (Scope, string, error) {
-	if key, ok := strings.CutPrefix(field, "attributes."); ok {
-		return ScopeAttributes, key, nil
-	}
-	if key, ok := strings.CutPrefix(field, "resource."); ok {
-		return ScopeResource, key, nil
+	if prefix, key, ok := strings.Cut(field, "."); ok {
+		if scope, ok := prefixScopes[prefix]; ok {
+			return scope, key, nil
+		}
 	}
 	isTop := !isQuoted && field[0] == '.'
 	if isTop {

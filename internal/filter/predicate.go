@@ -13,11 +13,13 @@ type Scope uint8
 
 // Scopes.
 const (
-	ScopeTop        Scope = iota // row.SectionTop
-	ScopeAttributes              // row.SectionAttributes
-	ScopeResource                // row.SectionResource
-	ScopeBare                    // the attributes if the row has that attribute, else the resource
-	ScopeNode                    // the node of the row's key, as a row.KindInt value
+	ScopeTop             Scope = iota // row.SectionTop
+	ScopeAttributes                   // row.SectionAttributes
+	ScopeResource                     // row.SectionResource
+	ScopeBare                         // the attributes if the row has that attribute, else the resource
+	ScopeNode                         // the node of the row's key, as a row.KindInt value
+	ScopeAttributesLabel              // row.SectionAttributes, by label name; see AppendLabelName
+	ScopeResourceLabel                // row.SectionResource, by label name
 )
 
 // Predicate is a condition on one field. It is true for a row if any field of that scope and name matches.

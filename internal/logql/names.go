@@ -5,16 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
-
 	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
 )
 
 const (
-	// maxUnderscores bounds the keys that one label name stands for, since each underscore can have been a dot.
-	maxUnderscores = 5
-	// escapedPrefix starts a name in Prometheus's reversible value encoding.
-	escapedPrefix = "U__"
 	// shadowedSuffix is added to the name of a label if the entry already has that name.
 	shadowedSuffix = "_extracted"
 
@@ -56,70 +51,35 @@ func isNameCharacter(character rune) bool {
 
 func isDigit(character rune) bool { return '0' <= character && character <= '9' }
 
-// isPlainName reports whether name stands for the keys that have a dot or an underscore for each of its underscores.
-func isPlainName(name string) bool {
-	return model.LegacyValidation.IsValidLabelName(name) && strings.Count(name, "_") <= maxUnderscores && !strings.HasPrefix(name, escapedPrefix)
-}
-
-// getLabelName returns the name of the label for a key of a resource or of the attributes.
+// getLabelName returns the name of the label for a key of a resource or of the attributes, as a row's JSON has it.
 func getLabelName(key string) string {
-	if name := strings.ReplaceAll(key, ".", "_"); isPlainName(name) {
-		return name
-	}
-	// EscapeName leaves valid metric names unchanged, so the key gets a last character that is always escaped.
-	name := strings.TrimSuffix(model.EscapeName(key+"-", model.ValueEncodingEscaping), "_2d_")
-	return strings.ReplaceAll(name, ":", "_3a_")
-}
-
-// listKeys returns every key for which getLabelName returns name, the one with the most dots first.
-func listKeys(name string) []string {
-	if !isPlainName(name) {
-		if key := model.UnescapeName(name, model.ValueEncodingEscaping); getLabelName(key) == name {
-			return []string{key}
-		}
-		return nil
-	}
-	words := strings.Split(name, "_")
-	keys := words[:1]
-	for _, word := range words[1:] {
-		var longer []string
-		for _, key := range keys {
-			longer = append(longer, key+"."+word, key+"_"+word)
-		}
-		keys = longer
-	}
-	return keys
-}
-
-func listScopeFields(scope filter.Scope, name string) (fields []filter.Field) {
-	for _, key := range listKeys(name) {
-		fields = append(fields, filter.Field{Scope: scope, Name: key})
-	}
-	return fields
+	return string(filter.AppendLabelName(nil, row.RestoreInvalidBytes([]byte(key))))
 }
 
 var severityField = filter.Field{Scope: filter.ScopeTop, Name: "severity"}
 
-// listSources returns the fields that can hold the label name. A field of one list shadows those of the later lists.
-func listSources(name string) [][]filter.Field {
+// listSources returns the fields that can hold the label name, the resource first. Each shadows the later ones.
+func listSources(name string) []filter.Field {
+	resource := filter.Field{Scope: filter.ScopeResourceLabel, Name: name}
 	if name == levelLabel {
-		return [][]filter.Field{listScopeFields(filter.ScopeResource, name), {severityField}}
+		return []filter.Field{resource, severityField}
 	}
-	sources := [][]filter.Field{listScopeFields(filter.ScopeResource, name), listScopeFields(filter.ScopeAttributes, name)}
+	sources := []filter.Field{resource, {Scope: filter.ScopeAttributesLabel, Name: name}}
 	for key, label := range topLabels {
 		if label == name {
-			sources = slices.Insert(sources, 1, []filter.Field{{Scope: filter.ScopeTop, Name: key}})
+			sources = slices.Insert(sources, 1, filter.Field{Scope: filter.ScopeTop, Name: key})
 		}
 	}
 	return sources
 }
 
-// ListFieldNames returns the names of the fields that determine the values of the labels in labelNames.
-func ListFieldNames(labelNames ...string) (fieldNames []string) {
+// ListFields returns the fields that determine the values of the labels in labelNames.
+func ListFields(labelNames ...string) (fields []filter.Field) {
 	for _, name := range labelNames {
-		for _, field := range slices.Concat(append(listSources(name), listSources(strings.TrimSuffix(name, shadowedSuffix))...)...) {
-			fieldNames = append(fieldNames, field.Name)
+		fields = append(fields, listSources(name)...)
+		if shadowing, ok := strings.CutSuffix(name, shadowedSuffix); ok {
+			fields = append(fields, listSources(shadowing)...)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(fieldNames)))
+	return fields
 }

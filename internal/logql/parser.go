@@ -74,12 +74,9 @@ func (p *parser) buildPipeline() (*Pipeline, error) {
 	for _, m := range p.regexMatchers {
 		m.regex = regexp.MustCompile(m.value)
 	}
-	pipeline, err := translatePipeline(p.selector, p.stages)
-	if err != nil {
-		return nil, err
-	}
+	pipeline := translatePipeline(p.selector, p.stages)
 	if _, err := filter.Parse(pipeline.Filter); err != nil {
-		return nil, fmt.Errorf("query is too large once each label is expanded to its keys: %w", err)
+		return nil, fmt.Errorf("query is too large once it is translated to a filter: %w", err)
 	}
 	return pipeline, nil
 }

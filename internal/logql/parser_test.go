@@ -41,7 +41,6 @@ var invalidQueries = map[string]string{
 	`{a="\d"}`:                               "invalid escape",
 	`{a>"b"}`:                                "one of the operators",
 	`{service.name="b"}`:                     "write service_name",
-	`{a_b_c_d_e_f_g="b"}`:                    "at most 5 underscores",
 	`{a=~"b)|(c"}`:                           "column 5: error parsing regexp",
 	`{a="é"} |~ "("`:                         "column 12: error parsing regexp",
 	`{a="b"} |> "<_>"`:                       "not supported",
@@ -66,7 +65,7 @@ var invalidQueries = map[string]string{
 	`{} | ` + strings.Repeat("(", 1000):      "nesting exceeds",
 	strings.Repeat(" ", maxQueryLength+1):    "at most 16384 bytes",
 	`{}` + strings.Repeat(`|~"a{999}"`, 100): "regular expressions are too large",
-	`{a_b_c_d_e_f=~"a{999}"}`:                "once each label is expanded",
+	"{}" + strings.Repeat(`| trace_id=~"a{999}"`, 4): "once it is translated",
 }
 
 func TestUnsupportedQueriesAreErrors(t *testing.T) {

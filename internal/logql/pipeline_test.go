@@ -43,7 +43,7 @@ func TestLabelsOfEntries(t *testing.T) {
 	withBody := func(line string) string { return `{"resource":{"a":"r"},"body":` + strconv.Quote(line) + `}` }
 	for _, test := range []struct{ stages, row, expected string }{
 		{"", `{"resource":{"a.b":1,"x-y":[1]},"attributes":{"a_b":2.0,"trace_id":"z"},"severity":"WARN2","trace_id":"0a"}`,
-			"s:U__x_2d_y=[1] s:a_b=1 m:a_b_extracted=2.0 m:detected_level=warn m:severity_text=WARN2 m:trace_id=0a m:trace_id_extracted=z"},
+			"s:a_b=1 m:a_b_extracted=2.0 m:detected_level=warn m:severity_text=WARN2 m:trace_id=0a m:trace_id_extracted=z s:x_y=[1]"},
 		{"| json", withBody(`{"a":1,"b.c":{"d":"\u00e9"},"list":[1],"none":null,"1":true,"b_c_d":"later"}`), "p:_1=true s:a=r p:a_extracted=1 p:b_c_d=é"},
 		{"| json | drop a", `{"resource":{"a":"r"},"body":{"b":{"c":2}}}`, "p:b_c=2"},
 		{"| json", withBody(`plain`), "p:__error__=JSONParserErr s:a=r"},
@@ -83,16 +83,16 @@ func TestOnlyParsersAndComparisonsRunAtCoordinator(t *testing.T) {
 }
 
 func FuzzLabelName(f *testing.F) {
-	for _, key := range []string{"", "a", "a.b_c", "1a", "a:b", "U__a", "U..a", "a.b.c.d.e.f.g", "app.kubernetes.io/name", "é_\U0001F600", "a-"} {
+	for _, key := range []string{"", "a", "a.b_c", "1a", "a:b", "a.b.c.d.e.f.g", "app.kubernetes.io/name", "é_\U0001F600", "a-"} {
 		f.Add(key)
 	}
 	f.Fuzz(func(t *testing.T, key string) {
-		if !utf8.ValidString(key) || strings.ContainsFunc(key, func(character rune) bool { return character >= 0x100000 }) {
-			t.Skip("the escapes of invalid bytes do not map back, so a filter on such a key is an error")
+		if !utf8.ValidString(key) {
+			t.Skip("the JSON of a row is valid UTF-8")
 		}
 		name := getLabelName(key)
-		if _, err := Parse("{" + name + `=""}`); err != nil && len(key) < 100 || !slices.Contains(listKeys(name), key) {
-			t.Errorf("key %q has the name %q, which maps back to %q and parses with the error %v", key, name, listKeys(name), err)
+		if _, err := Parse("{" + name + `=""}`); err != nil && len(key) < 100 || !filter.HasLabelName(row.RestoreInvalidBytes([]byte(key)), name) {
+			t.Errorf("key %q has the name %q, which does not select it, or parses with the error %v", key, name, err)
 		}
 	})
 }
@@ -119,7 +119,7 @@ func generateRows(t testing.TB, count int) (rows []storedRow) {
 	}
 	var lines strings.Builder
 	for range count {
-		fmt.Fprintf(&lines, `{"resource":{%s},"attributes":{%s}%s%s%s}`+"\n", generateMembers("a", pick(random, "b.c", "b_c"), "x-y"),
+		fmt.Fprintf(&lines, `{"resource":{%s},"attributes":{%s}%s%s%s}`+"\n", generateMembers("a", pick(random, "b.c", "b_c", "b/c"), "x-y"),
 			generateMembers("a", "b.c", "c", "trace_id", "detected_level"), strings.TrimSuffix(","+generateMembers("body"), ","),
 			pick(random, "", `,"severity":"ERROR2"`, `,"severity":"Warning"`, `,"severity":"x"`), pick(random, "", `,"trace_id":"0A"`))
 	}
@@ -142,7 +142,7 @@ func generateRows(t testing.TB, count int) (rows []storedRow) {
 
 func generateQuery(random *rand.Rand) string {
 	generateMatcher := func() string {
-		name := pick(random, "a", "b_c", "c", "d", "U__x_2d_y", "a_extracted", "trace_id", "detected_level", "severity_text", "__error__")
+		name := pick(random, "a", "b_c", "c", "d", "x_y", "a_extracted", "trace_id", "detected_level", "severity_text", "__error__")
 		if random.IntN(2) == 0 {
 			return name + pick(random, "=~", "!~") + strconv.Quote(pick(random, "x", "x|5", ".*", ".+", "x?", "(?i)X.*", `\[.*`, "error|unknown", "0A"))
 		}

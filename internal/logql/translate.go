@@ -1,7 +1,6 @@
 package logql
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,15 +24,13 @@ type translator struct {
 	// changedLabels and hasExtracted tell which labels can differ from those of the stored row.
 	changedLabels []string
 	hasExtracted  bool
-	err           error
 }
 
 // translatePipeline takes the stages as lineFilter, condition, dropStage or extractStage values.
-func translatePipeline(selector []*matcher, stages []any) (*Pipeline, error) {
+func translatePipeline(selector []*matcher, stages []any) *Pipeline {
 	t := translator{conjuncts: []string{"signal=log"}}
 	for _, m := range selector {
-		t.checkName(m.name)
-		t.conjuncts = append(t.conjuncts, m.translateSources([][]filter.Field{listScopeFields(filter.ScopeResource, m.name)}))
+		t.conjuncts = append(t.conjuncts, m.translateSources(listSources(m.name)[:1]))
 	}
 	for _, next := range stages {
 		switch next := next.(type) {
@@ -50,15 +47,7 @@ func translatePipeline(selector []*matcher, stages []any) (*Pipeline, error) {
 			t.stages, t.hasExtracted = append(t.stages, next), true
 		}
 	}
-	return &Pipeline{strings.Join(t.conjuncts, " AND "), t.stages}, t.err
-}
-
-// checkName refuses a name that no key maps to, because a filter on it would silently find nothing.
-func (t *translator) checkName(name string) {
-	if len(listKeys(name)) == 0 && !t.hasExtracted && t.err == nil {
-		t.err = fmt.Errorf("label %.100s is neither a name with at most %d underscores nor an escaped name such as U__a_2e_b; "+
-			"use the name that results show", name, maxUnderscores)
-	}
+	return &Pipeline{strings.Join(t.conjuncts, " AND "), t.stages}
 }
 
 // isStored reports whether, at this stage, the label name has the value of the first source that the row has.
@@ -66,7 +55,6 @@ func (t *translator) isStored(name string) bool {
 	if strings.HasSuffix(name, shadowedSuffix) || name == ErrorLabel || name == ErrorDetailsLabel {
 		return false
 	}
-	t.checkName(name)
 	return !t.hasExtracted && !slices.Contains(t.changedLabels, name)
 }
 
@@ -99,7 +87,7 @@ func (m *matcher) translate(t *translator) (string, bool) {
 	return joinOr(m.translateSources(listSources(m.name)), "body:"+formatText(m.value), "body:"+formatText(`\`)), false
 }
 
-func (m *matcher) translateSources(sources [][]filter.Field) string {
+func (m *matcher) translateSources(sources []filter.Field) string {
 	predicate, translated := "="+formatText(m.value), noRows
 	if m.isRegex {
 		predicate = "=~" + formatText(m.value)
@@ -107,12 +95,12 @@ func (m *matcher) translateSources(sources [][]filter.Field) string {
 	if m.matchesValue("") {
 		translated = allRows
 	}
-	for _, fields := range slices.Backward(sources) {
-		if m.name == levelLabel && fields[0] == severityField {
+	for _, field := range slices.Backward(sources) {
+		if m.name == levelLabel && field == severityField {
 			translated = m.translateLevels()
 			continue
 		}
-		translated = joinOr(formatAny(fields, predicate), joinAnd(negateIf(true, formatAny(fields, ":*")), translated))
+		translated = joinOr(formatField(field)+predicate, joinAnd(negateIf(true, formatField(field)+":*"), translated))
 	}
 	return negateIf(m.isNegated, translated)
 }
@@ -134,7 +122,7 @@ func (c *comparison) translate(t *translator) (string, bool) {
 		return allRows, false
 	}
 	var alternatives []string
-	for _, field := range slices.Concat(listSources(c.name)...) {
+	for _, field := range listSources(c.name) {
 		name, operand := formatField(field), strconv.FormatFloat(c.operand, 'e', -1, 64)
 		comparison := name + c.operator + operand
 		if c.operator == "=" || c.operator == "!=" {
@@ -169,22 +157,13 @@ func formatText(text string) string { return "text" + formatString(text) }
 
 func formatField(field filter.Field) string {
 	switch field.Scope {
-	case filter.ScopeResource:
-		return "resource." + formatString(field.Name)
-	case filter.ScopeAttributes:
-		return "attributes." + formatString(field.Name)
+	case filter.ScopeResourceLabel:
+		return "resource_label." + formatString(field.Name)
+	case filter.ScopeAttributesLabel:
+		return "attributes_label." + formatString(field.Name)
 	default:
 		return "." + field.Name
 	}
-}
-
-// formatAny returns a filter that matches if any of fields satisfies predicate, an operator and its operand.
-func formatAny(fields []filter.Field, predicate string) string {
-	alternatives := make([]string, len(fields))
-	for index, field := range fields {
-		alternatives[index] = formatField(field) + predicate
-	}
-	return joinOr(alternatives...)
 }
 
 func joinOr(operands ...string) string  { return joinOperands(operands, " OR ", noRows, allRows) }

@@ -87,7 +87,7 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 		if err != nil {
 			return nil, failure.Errorf(failure.InvalidRequest, "by: %w", err)
 		}
-		request.By, request.Projection = &field, &Projection{Node: field.Scope == filter.ScopeNode, Names: []string{field.Name}}
+		request.By, request.Projection = &field, &Projection{Node: field.Scope == filter.ScopeNode, Fields: []filter.Field{field}}
 	}
 	x.cursor.Query.Descending = false
 	x.cursor.Remaining = clampRange(row.NewTimeRange(x.cursor.Query.Start, x.cursor.Query.End), x.cursor.OldestTime)

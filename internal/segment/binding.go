@@ -5,18 +5,6 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// isInScope reports whether a predicate of the scope looks for its field in section.
-func isInScope(scope filter.Scope, section row.Section) bool {
-	switch section {
-	case row.SectionTop:
-		return scope == filter.ScopeTop
-	case row.SectionAttributes:
-		return scope == filter.ScopeAttributes || scope == filter.ScopeBare
-	default:
-		return scope == filter.ScopeResource || scope == filter.ScopeBare
-	}
-}
-
 // fieldPosition locates one value in the values of a record.
 type fieldPosition struct {
 	// skipCount is the number of values between the previous position and this one.
@@ -63,7 +51,7 @@ func (b *shapeBindings) bindShape(shapeCode uint32) {
 	var skipCount uint32
 	for shape := b.shapes[shapeCode]; len(shape) > 0; {
 		name, rest, _ := row.CutBytes(shape[2:])
-		if string(name) == b.field.Name && isInScope(b.field.Scope, row.Section(shape[0])) {
+		if b.field.Selects(row.Section(shape[0]), name) {
 			b.positions, skipCount = append(b.positions, fieldPosition{skipCount, row.Kind(shape[1])}), 0
 		} else {
 			skipCount++

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
@@ -25,9 +26,11 @@ var tablePrecisions = [tableCount]uint8{wordTable: 7, traceTable: 16}
 
 var traceFieldHash = hashField(row.SectionTop, []byte("trace_id"))
 
-// hashField identifies a field name in the index, and salts its tokens.
+// hashField identifies a field name in the index, and salts its tokens. Names with one label name share the hash, so that
+// a predicate skips blocks by either.
 func hashField(section row.Section, name []byte) uint64 {
-	return xxh3.HashSeed(name, uint64(section)+1)
+	var buffer [128]byte
+	return xxh3.HashSeed(filter.AppendLabelName(buffer[:0], name), uint64(section)+1)
 }
 
 func getTableIndex(fieldHash uint64) int {

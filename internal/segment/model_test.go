@@ -108,7 +108,7 @@ func generateRecord(random *rand.Rand, section row.Section) (record row.Record) 
 		if random.IntN(2) == 0 {
 			record.Add(row.SectionTop, []byte(pickElement(random, "body", "body", "value", "trace_id")), generateValue(random))
 		} else {
-			record.Add(section, []byte(pickElement(random, "a", "b", "")), generateValue(random))
+			record.Add(section, []byte(pickElement(random, "a", "b", "", "c.d", "c/d")), generateValue(random))
 		}
 	}
 	return record
@@ -145,7 +145,7 @@ func generateQuery(random *rand.Rand, depth int) string {
 	case depth > 0 && choice < 3:
 		return "(" + generateQuery(random, depth-1) + pickElement(random, " AND ", " OR ") + generateQuery(random, depth-1) + ")"
 	}
-	return pickElement(random, "body", "value", "trace_id", "a", "attributes.b", "resource.a", "absent", "node") + pickElement(random,
+	return pickElement(random, "body", "value", "trace_id", "a", "attributes.b", "resource.a", "c.d", "attributes_label.c_d", "resource_label.c_d", "absent", "node") + pickElement(random,
 		":*", ":disk", ":timeout", ":ÉTÉ", ":42", `:"way unr"`, `:"diskdisk"`, `=~"^gate"`, `=~"way [0-9]+ of"`, "=disk", "!=7", "=7", "=1", "=true",
 		`=""`, "=0700000000000000", "=0.1", "=16777217", ">500", "<0", ">=16777217", "<=0.1", ">1e308")
 }

@@ -117,7 +117,7 @@ func (m *predicateMatcher) matchesRecord(reader *partReader, positions []fieldPo
 }
 
 func (m *predicateMatcher) isField(f field) bool {
-	return string(f.name) == m.Name && isInScope(m.Scope, f.section)
+	return filter.Field{Scope: m.Scope, Name: m.Name}.Selects(f.section, f.name)
 }
 
 func (m *predicateMatcher) bindDictionary(d *dictionary) {

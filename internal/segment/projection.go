@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
@@ -12,12 +13,12 @@ import (
 type Projection struct {
 	// Node selects the node of the key, and Resource every field of the resource.
 	Node, Resource bool
-	// Names selects the fields that have one of these names, in any section.
-	Names []string
+	// Fields selects the stored fields that one of them names.
+	Fields []filter.Field
 }
 
 func (p *Projection) isSelected(section row.Section, name []byte) bool {
-	return p.Resource && section == row.SectionResource || slices.Contains(p.Names, string(name))
+	return p.Resource && section == row.SectionResource || slices.ContainsFunc(p.Fields, func(f filter.Field) bool { return f.Selects(section, name) })
 }
 
 // selectFields replaces the content of selected with the selected fields of source.

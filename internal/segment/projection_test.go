@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 )
 
@@ -16,7 +17,9 @@ func TestProjectorNumbersDistinctProjections(t *testing.T) {
 		prefix, err := NewJournalIndex(1, NewCache(1<<30)).GetPrefix(uint32(len(shard)), newShardReader(shard), nil)
 		requireNoError(t, err)
 		parts := buildParts(t, batches, generateBuilderOptions(random, buildModel(t, batches)))
-		projector := NewProjector(Projection{random.IntN(2) == 0, random.IntN(2) == 0, pickElement(random, nil, []string{"a"}, []string{"", "body"})})
+		fields := pickElement(random, nil, []filter.Field{{Scope: filter.ScopeBare, Name: "a"}},
+			[]filter.Field{{Scope: filter.ScopeAttributesLabel, Name: "c_d"}, {Scope: filter.ScopeResource}, {Scope: filter.ScopeTop, Name: "body"}})
+		projector := NewProjector(Projection{random.IntN(2) == 0, random.IntN(2) == 0, fields})
 		var distinct []string
 		for _, source := range append(openParts(t, parts, NewCache(1<<30)), prefix) {
 			result, err := Scan([]Source{source}, ScanRequest{Range: row.FullRange()})
@@ -46,7 +49,7 @@ func TestProjectorNumbersDistinctProjections(t *testing.T) {
 				t.Fatalf("seed %d: projections by %+v are %q, expected %q", seed, projector.Projection, actual, expected)
 			}
 		}
-		if projector.Names == nil && !projector.Resource && !projector.Node && len(distinct) != 1 {
+		if projector.Fields == nil && !projector.Resource && !projector.Node && len(distinct) != 1 {
 			t.Errorf("seed %d: the empty projection has %d numbers, expected 1", seed, len(distinct))
 		}
 	}

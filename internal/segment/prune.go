@@ -36,7 +36,7 @@ func (r *partReader) pruneBlocks(expression *filter.Expression, candidates []boo
 		}
 		frames := make([]bool, len(r.part.frames))
 		for section := range row.SectionResource + 1 {
-			if isInScope(expression.Predicate.Scope, section) {
+			if expression.Predicate.Scope.HasSection(section) {
 				r.markFieldFrames(expression.Predicate, hashField(section, []byte(expression.Predicate.Name)), frames)
 			}
 		}

@@ -103,6 +103,7 @@ func TestScanSkipsBlocks(t *testing.T) {
 		{"n777 OR value>=1999", 2, 3},
 		{"done AND value<50", 50, 1},
 		{"service.name=billing", 0, 0},
+		{"resource_label.service_name=billing", 0, 0},
 		{"absent:*", 0, 0},
 	} {
 		result, err := Scan(openParts(t, parts, nil), ScanRequest{Filter: parseQuery(t, test.query), Range: row.FullRange()})

@@ -27,7 +27,7 @@ func (s *server) handleLabels(ctx context.Context, r *request, data *jx.Encoder)
 
 func (s *server) handleLabelValues(ctx context.Context, r *request, data *jx.Encoder) error {
 	name := r.PathValue("name")
-	values, err := s.collectStrings(ctx, r, r.Form["query"], query.Projection{Names: logql.ListFieldNames(name)}, func(labels map[string]logql.Label) []string {
+	values, err := s.collectStrings(ctx, r, r.Form["query"], query.Projection{Fields: logql.ListFields(name)}, func(labels map[string]logql.Label) []string {
 		if label, ok := labels[name]; ok {
 			return []string{label.Value}
 		}
@@ -94,7 +94,7 @@ func (r *request) joinSelectors(selectors []string) string {
 		case parsed.Pipeline == nil || parsed.Metric != nil || !parsed.Pipeline.IsFilterExact():
 			r.fail("%.100q is not a stream selector", text)
 		case joined.Len() > filter.MaxQueryLength:
-			r.fail("the %d selectors exceed the limit of %d bytes once each label is expanded to its keys", len(selectors), filter.MaxQueryLength)
+			r.fail("the %d selectors exceed the limit of %d bytes once they are translated to a filter", len(selectors), filter.MaxQueryLength)
 		default:
 			joined.WriteString(" OR " + parsed.Pipeline.Filter)
 			continue

@@ -11,14 +11,14 @@ func TestLabelsValuesAndSeries(t *testing.T) {
 		f.appendRows(f.formatRow(0, "cart", "", `,"attributes":{"pod":"attribute"}`), f.formatRow(-7*time.Hour, "old", "", ""), f.formatRow(0, "spans", "", `,"signal":"span"`),
 			`{"resource":{"service_name":"auth","pod":7,"app/tier":"web","empty":""}}`)
 		time.Sleep(time.Second)
-		const auth, cart = `{"U__app_2f_tier":"web","pod":"7","service_name":"auth"}`, `{"service_name":"cart"}`
+		const auth, cart = `{"app_tier":"web","pod":"7","service_name":"auth"}`, `{"service_name":"cart"}`
 		for _, test := range [][]string{
-			{`["U__app_2f_tier","pod","service_name"]`, "labels"},
+			{`["app_tier","pod","service_name"]`, "labels"},
 			{`["service_name"]`, "labels", "query", `{pod=""}`},
 			{`["auth","cart"]`, "label/service_name/values"},
 			{`["auth","cart","old"]`, "label/service_name/values", "since", "1d", "query", ""},
 			{`["7"]`, "label/pod/values"},
-			{`["web"]`, "label/U__app_2f_tier/values", "query", `{U__app_2f_tier=~"w.*"}`},
+			{`["web"]`, "label/app_tier/values", "query", `{app_tier=~"w.*"}`},
 			{`[]`, "label/absent/values"},
 			{"[" + auth + "," + cart + "]", "series", "match", "{}"},
 			{"[" + auth + "," + cart + "]", "series", "match[]", `{pod="7"}`, "match[]", `{service_name=~"cart|auth"}`},

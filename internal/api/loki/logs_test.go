@@ -3,6 +3,7 @@ package loki_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,21 @@ func TestEntriesWithAndWithoutCategories(t *testing.T) {
 			`{"encodingFlags":["categorize-labels"],"resultType":"streams","result":[{"stream":{"service_name":"cart"},"values":`+entryStart+
 				`,{"structuredMetadata":{"detected_level":"warn","http_status":"502","severity_text":"WARN"},"parsed":{"a":"<b>"}}]]}]}`)
 		f.checkEqual("lines of all signals", len(f.getLines("{}")), 1)
+	})
+}
+
+func TestLabelFindsKeysWithAnyPunctuation(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.appendRows(`{"body":"slash","resource":{"app/tier":"web"},"attributes":{"http.request.header.x-request-id":"7"}}`+"\n",
+			`{"body":"dot","resource":{"app.tier":"web","k8s.pod.label.app.kubernetes.io/name":"cart"}}`+"\n",
+			`{"body":"other","resource":{"apptier":"web"}}`)
+		time.Sleep(time.Second)
+		for query, expected := range map[string][]string{
+			`{app_tier="web"}`: {"slash", "dot"}, `{app_tier!="web"}`: {"other"}, `{k8s_pod_label_app_kubernetes_io_name=~"c.*"}`: {"dot"},
+			`{} | http_request_header_x_request_id="7"`: {"slash"}, `{} | http_request_header_x_request_id > 6`: {"slash"},
+		} {
+			f.checkEqual(query, slices.Sorted(slices.Values(f.getLines(query))), slices.Sorted(slices.Values(expected)))
+		}
 	})
 }
 

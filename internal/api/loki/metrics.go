@@ -85,7 +85,7 @@ func (s *server) countEntries(ctx context.Context, pipeline *logql.Pipeline, c *
 	interval := new(big.Int).GCD(nil, nil, big.NewInt(c.step), big.NewInt(int64(c.Range))).Int64()
 	breakdown := query.Breakdown{Interval: interval, Origin: selected.Start}
 	if len(c.By) > 0 {
-		breakdown.Projection = &query.Projection{Names: logql.ListFieldNames(c.By...)}
+		breakdown.Projection = &query.Projection{Fields: logql.ListFields(c.By...)}
 	}
 	return s.visitBuckets(ctx, selected, breakdown, add)
 }
