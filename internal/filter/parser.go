@@ -174,6 +174,7 @@ func (p *parser) parsePredicate() (*Expression, error) {
 		return nil, err
 	}
 	predicate, operator := &Predicate{Scope: ScopeTop, Name: "body"}, p.consumeOperator()
+	defer func() { predicate.Text = p.query[start:p.offset] }()
 	switch {
 	case operator == "":
 		p.offset, operator = start, ":"

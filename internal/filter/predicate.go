@@ -26,6 +26,8 @@ const (
 type Predicate struct {
 	Scope Scope
 	Name  string
+	// Text is the predicate as written in its query. Predicates with equal texts match the same rows.
+	Text string
 	condition
 }
 

@@ -53,6 +53,8 @@ func TestPrefetch(t *testing.T) {
 					}
 				}
 				time.Sleep(time.Second)
+				mutex.Lock()
+				defer mutex.Unlock()
 				if !slices.Equal(reads, test.expected) || !p.slots.TryAcquire(1) {
 					t.Errorf("reads are %q, expected %q and a free slot", reads, test.expected)
 				}

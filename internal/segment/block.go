@@ -15,7 +15,7 @@ type block struct {
 	indexes     []uint32
 	originCodes []uint16
 	extents     []extent
-	decoded     []atomic.Pointer[column.Column]
+	decoded     []cacheSlot[column.Column]
 	// wasFetched is set once FetchJSON has read a row.
 	wasFetched atomic.Bool
 }
@@ -84,7 +84,7 @@ func decodeBlock(encoded []byte, f *frame, d *dictionary, reused *block) *block 
 	if !decoder.IsComplete() {
 		return nil
 	}
-	b.decoded = make([]atomic.Pointer[column.Column], len(b.columns))
+	b.decoded = make([]cacheSlot[column.Column], len(b.columns))
 	return b
 }
 

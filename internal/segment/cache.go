@@ -9,14 +9,29 @@ import (
 // cacheEntryOverhead is the memory of an entry's list element and map slot.
 const cacheEntryOverhead = 256
 
-// Cache holds decoded dictionaries, blocks and journal batches, and evicts the least recently used. A block's entry
-// grows as its columns are decoded. A Cache is safe for concurrent use, and a nil Cache holds nothing.
+// cacheTier ranks the entries of a Cache.
+type cacheTier int
+
+const (
+	tierIndex cacheTier = iota
+	// tierBulk is for a journal's batches and large columns. They are ten times the size of the sort orders, which take
+	// all batches of a run to rebuild. They are evicted first while they exceed 1/minBulkDivisor of the budget.
+	tierBulk
+	tierCount
+	minBulkDivisor = 3
+)
+
+// Cache holds decoded dictionaries, blocks and journal batches, and evicts the least recently used of a tier. A block's
+// entry grows as its columns are decoded. A Cache is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
 	mutex        sync.Mutex
 	budget, size int64
 	entries      map[cacheKey]*list.Element
-	// recency lists *cacheEntry values, the most recently used first.
-	recency list.List
+	tiers        [tierCount]struct {
+		// recency lists *cacheEntry values, the most recently used first.
+		recency list.List
+		size    int64
+	}
 }
 
 // cacheKey names a frame by content, so that an entry outlives its Part and never serves another file's rows.
@@ -32,14 +47,14 @@ type cacheSlot[T any] struct{ atomic.Pointer[T] }
 
 func (s *cacheSlot[T]) clearValue() { s.Store(nil) }
 
-func (s *cacheSlot[T]) setValue(c *Cache, value *T, size int) {
+func (s *cacheSlot[T]) setValue(c *Cache, value *T, size int, tier cacheTier) {
 	if c == nil {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.CompareAndSwap(nil, value) {
-		c.addLocked(cacheKey{owner: s}, value, size)
+		c.addLocked(cacheKey{owner: s}, value, size, tier)
 	}
 }
 
@@ -47,6 +62,7 @@ type cacheEntry struct {
 	key   cacheKey
 	value any
 	size  int64
+	tier  cacheTier
 }
 
 // NewCache returns a cache that holds about budgetBytes at most.
@@ -78,8 +94,9 @@ func (c *Cache) getValue(key cacheKey) any {
 	if element == nil {
 		return nil
 	}
-	c.recency.MoveToFront(element)
-	return element.Value.(*cacheEntry).value
+	entry := element.Value.(*cacheEntry)
+	c.tiers[entry.tier].recency.MoveToFront(element)
+	return entry.value
 }
 
 // addValue returns the value of key, which is the given one unless a concurrent caller added another first.
@@ -92,13 +109,13 @@ func (c *Cache) addValue(key cacheKey, value any, size int) any {
 	if element := c.entries[key]; element != nil {
 		return element.Value.(*cacheEntry).value
 	}
-	c.addLocked(key, value, size)
+	c.addLocked(key, value, size, tierIndex)
 	return value
 }
 
-func (c *Cache) addLocked(key cacheKey, value any, size int) {
-	entry := &cacheEntry{key: key, value: value}
-	c.entries[key] = c.recency.PushFront(entry)
+func (c *Cache) addLocked(key cacheKey, value any, size int, tier cacheTier) {
+	entry := &cacheEntry{key: key, value: value, tier: tier}
+	c.entries[key] = c.tiers[tier].recency.PushFront(entry)
 	c.growLocked(entry, cacheEntryOverhead+size)
 }
 
@@ -114,7 +131,9 @@ func (c *Cache) removeValue(key cacheKey) {
 }
 
 func (c *Cache) removeLocked(element *list.Element) {
-	entry := c.recency.Remove(element).(*cacheEntry)
+	entry := element.Value.(*cacheEntry)
+	c.tiers[entry.tier].recency.Remove(element)
+	c.tiers[entry.tier].size -= entry.size
 	delete(c.entries, entry.key)
 	if c.size -= entry.size; entry.key.owner != nil {
 		entry.key.owner.clearValue()
@@ -135,7 +154,12 @@ func (c *Cache) growValue(key cacheKey, value any, size int) {
 
 func (c *Cache) growLocked(entry *cacheEntry, size int) {
 	entry.size += int64(size)
+	c.tiers[entry.tier].size += int64(size)
 	for c.size += int64(size); c.size > max(c.budget, 0); {
-		c.removeLocked(c.recency.Back())
+		tier := &c.tiers[tierIndex]
+		if c.tiers[tierBulk].size > max(c.budget, 0)/minBulkDivisor {
+			tier = &c.tiers[tierBulk]
+		}
+		c.removeLocked(tier.recency.Back())
 	}
 }

@@ -12,8 +12,6 @@ const (
 	windowGrowth    = 4
 	// A scan that has already filtered many rows starts each source with a window of 1/scannedRowsDivisor as many.
 	scannedRowsDivisor = 16
-	// A journal's batches decode to about 1/journalReadFactor of the memory of as many bytes of a part.
-	journalReadFactor = 4
 )
 
 // allRowIndexes has each index at that index. It is constant.
@@ -120,8 +118,6 @@ func (c *cursor) advance(s *scanner) (err error) {
 
 // openRun consults the filters first, so that a run that they rule out is not sorted.
 func (c *cursor) openRun(s *scanner) error {
-	loader := c.journal.loader
-	loader.isTransient = !loader.index.cache.admitsScan(s.stats.BytesRead / journalReadFactor)
 	s.pacer.AddWork(300)
 	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
 	zones, err := c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime)

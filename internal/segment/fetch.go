@@ -49,7 +49,7 @@ func (p *Part) newRowFinder(pacer *pacing.Pacer) rowFinder {
 func (r *partReader) readRecord(rowIndex int, buffer *[]byte) (row.Record, error) {
 	if r.journal != nil {
 		reference := r.journal.order.references[rowIndex]
-		values, err := r.journal.loadValues(reference)
+		values, err := r.journal.fetchValues(reference)
 		return row.Record{Shape: r.dictionary.shapes[reference.shapeCode], Values: values}, err
 	}
 	assembled, err := r.readRow(rowIndex, (*buffer)[:0])

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tovana/tollway/internal/row"
@@ -24,6 +25,51 @@ func TestTemplatedScanMatchesModel(t *testing.T) {
 				requireNoError(t, compareScan(t, sources, request, model))
 			}
 		})
+	}
+}
+
+func TestJournalRepeatsScanWithoutBatches(t *testing.T) {
+	batches, _ := generateWorkload(t, workload.MixReference, 12_000)
+	model, index := buildModel(t, batches), NewJournalIndex(1, NewCache(1<<30))
+	sources := []Source{getPrefix(t, index, batches, len(batches))}
+	for _, query := range []string{`"imeou"`, "severity=ERROR", "duration_ns>250ms OR severity=WARN", "severity!=INFO NOT trace_id:*", "deadlock"} {
+		request := ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange()}
+		requireNoError(t, compareScan(t, sources, request, model))
+		for _, run := range index.runs { // The batches are evicted, and the orders with their columns stay.
+			for _, slice := range run.slices {
+				index.cache.removeValue(cacheKey{owner: &slice.rows})
+			}
+		}
+		result, err := Scan([]Source{getPrefix(t, index, batches, int(index.runs[len(index.runs)-1].end))}, request)
+		if requireNoError(t, err); len(result.Matches) == 0 || result.BytesRead > 0 {
+			t.Errorf("%s: second scan found %d matches and read %d bytes, expected some and 0", query, len(result.Matches), result.BytesRead)
+		}
+	}
+}
+
+func TestJournalKeepsOrdersAndSparseRowsInFullCache(t *testing.T) {
+	batches, _ := generateWorkload(t, workload.MixReference, 40_000)
+	model, index, readCount := buildModel(t, batches), NewJournalIndex(1, NewCache(4<<20)), 0
+	read := func(from, to uint32, visit func(uint32, []byte) error) error {
+		readCount += int(to - from)
+		return newShardReader(batches)(from, to, visit)
+	}
+	requireNoError(t, index.Warm(uint32(len(batches)), read, AppendFilterFields(nil, parseQuery(t, "deadlock")), nil))
+	source, err := index.GetPrefix(index.runs[len(index.runs)-1].end, read, nil)
+	requireNoError(t, err)
+	model = slices.DeleteFunc(model, func(r modelRow) bool { return r.position.Offset >= index.runs[len(index.runs)-1].end })
+	request := ScanRequest{Filter: parseQuery(t, "deadlock"), Range: row.FullRange()}
+	readCount = 0
+	result, err := Scan([]Source{source}, request)
+	if requireNoError(t, err); readCount == 0 || readCount > 3*len(result.Matches) {
+		t.Errorf("first scan read %d batches for %d matches, expected 1 to 3 each", readCount, len(result.Matches))
+	}
+	for range 3 {
+		readCount = 0
+		requireNoError(t, compareScan(t, []Source{source}, request, model))
+	}
+	if readCount > 0 {
+		t.Errorf("repeated scan and fetch read %d batches, expected 0", readCount)
 	}
 }
 

@@ -7,8 +7,13 @@ import (
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-// maxRetainedSize bounds the decoded batches that one journalLoader keeps from being freed after their eviction.
-const maxRetainedSize = 32 << 20
+const (
+	// maxRetainedSize bounds the decoded batches that one journalLoader keeps from being freed after their eviction.
+	maxRetainedSize = 16 << 20
+	// A journalLoader reuses the memory of scratchBatchCount batches of at most maxScratchBatchSize for single rows.
+	scratchBatchCount   = 8
+	maxScratchBatchSize = 1 << 20
+)
 
 // journalBatch is one batch of a shard.
 type journalBatch struct {
@@ -100,11 +105,63 @@ type journalLoader struct {
 	*journalPrefix
 	pacer     *pacing.Pacer
 	bytesRead int64
-	// isTransient makes the loader add no batch to the cache.
-	isTransient bool
+	// decodedSize counts the encoded bytes of the batches that loadRows has decoded.
+	decodedSize int64
+	isWarming   bool
+	// scratch is a ring of the batches that loadEvictedValues has decoded last.
+	scratch []scratchBatch
+	// wasScratched holds every batch that has been in scratch.
+	wasScratched map[*journalBatch]bool
 	// retained holds the latest batches that the loader decoded, so that a full cache does not cause one read per row.
 	retained     map[*journalBatch]*batchRows
 	retainedSize int
+}
+
+type scratchBatch struct {
+	row.Batch
+	source *journalBatch
+}
+
+// getBulkCache returns the cache for batches and large columns, or nil once the loader has added its share.
+func (l *journalLoader) getBulkCache() *Cache {
+	if l.isWarming || l.index.cache.admitsScan(l.decodedSize) {
+		return l.index.cache
+	}
+	return nil
+}
+
+// loadEvictedValues returns the values of a row of a batch that is not cached. On its first use, the batch is decoded
+// into reused memory, which takes a third of the time and evicts nothing. Its rows were checked when the run was sorted.
+func (l *journalLoader) loadEvictedValues(slice *batchSlice, rowIndex uint32) (values []byte, isFirstUse bool, err error) {
+	batch := slice.journalBatch
+	for index := range l.scratch {
+		if held := &l.scratch[index]; held.source == batch {
+			return held.Rows[rowIndex].Values, false, nil
+		}
+	}
+	if l.wasScratched[batch] || l.retained[batch] != nil || batch.header.DecodedSize > maxScratchBatchSize {
+		rows, err := l.loadRows([]batchSlice{*slice})
+		if err != nil {
+			return nil, false, err
+		}
+		return rows.getValues(rowIndex), false, nil
+	}
+	if l.scratch == nil {
+		l.scratch, l.wasScratched = make([]scratchBatch, scratchBatchCount), map[*journalBatch]bool{}
+	}
+	held := &l.scratch[len(l.wasScratched)%scratchBatchCount]
+	held.source, l.wasScratched[batch] = nil, true
+	if err := l.index.readBatches(l.read, batch.offset, batch.offset+1, func(offset uint32, encoded []byte) error {
+		if l.bytesRead += int64(len(encoded)); held.Decode(encoded) != nil || held.BatchHeader != batch.header {
+			return newCorruptError("shard %d, offset %d: the batch differs from the one that was indexed", l.index.shard, offset)
+		}
+		return nil
+	}); err != nil {
+		return nil, false, err
+	}
+	held.source = batch
+	l.pacer.AddWork(1000 + int(batch.header.DecodedSize)/2)
+	return held.Rows[rowIndex].Values, true, nil
 }
 
 func (l *journalLoader) getRows(batch *journalBatch) *batchRows {
@@ -134,9 +191,8 @@ func (l *journalLoader) loadRows(batches []batchSlice) (first *batchRows, err er
 			if rows, err = decodeBatchRows(encoded, batch.header, row.Position{Shard: l.index.shard, Offset: offset}); err != nil {
 				return err
 			}
-			if !l.isTransient {
-				batch.rows.setValue(l.index.cache, rows, rows.getMemorySize())
-			}
+			batch.rows.setValue(l.getBulkCache(), rows, rows.getMemorySize(), tierBulk)
+			l.decodedSize += int64(len(encoded))
 			l.pacer.AddWork(1000 + len(rows.data))
 		}
 		l.retained[batch], l.retainedSize = rows, l.retainedSize+rows.getMemorySize()

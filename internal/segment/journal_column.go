@@ -11,27 +11,41 @@ import (
 // costs several cache misses.
 const columnCostRatio = 2
 
+// maxSmallColumnRowSize is the bytes per row of the largest column that is evicted only with its order.
+const maxSmallColumnRowSize = 4
+
 // addLayout lets the order hold columns, unless it has too many values for a block.
 func (o *runOrder) addLayout(shapeCodes []uint64) {
 	if o.block.build(shapeCodes, &o.dictionary.fieldTable) {
-		o.block.decoded = make([]atomic.Pointer[column.Column], len(o.block.columns))
+		o.block.decoded = make([]cacheSlot[column.Column], len(o.block.columns))
 		o.testedRowCounts = make([]atomic.Int64, len(o.block.columns))
 	}
 }
 
-// prefersColumns reports whether rowCount more rows are tested faster in the columns of the matcher's field. Those are
-// built once the tests of single rows have cost as much.
-func (r *runReader) prefersColumns(m *predicateMatcher, rowCount int) bool {
-	o := r.order
-	if o.testedRowCounts == nil {
-		return false
+// prefersColumn reports whether rowCount more rows are tested faster in the column at columnIndex. That is built once
+// the tests of single rows have cost as much.
+func (o *runOrder) prefersColumn(columnIndex, rowCount int) bool {
+	return o.block.decoded[columnIndex].Load() != nil || columnCostRatio*o.testedRowCounts[columnIndex].Add(int64(rowCount)) > int64(len(o.references))
+}
+
+// isSmallColumn reports whether values is a column that stays in the cache as long as the order.
+func (o *runOrder) isSmallColumn(values *column.Column) bool {
+	return values != nil && values.GetMemorySize() <= maxSmallColumnRowSize*len(o.references)
+}
+
+// loadColumn builds a column, and caches it unless it is large and the scan is long.
+func (r *runReader) loadColumn(columnIndex int) (*column.Column, error) {
+	values, err := r.buildColumn(columnIndex)
+	if err != nil {
+		return nil, err
 	}
-	for columnIndex, layout := range o.block.columns {
-		if m.isField(o.dictionary.fields[layout.fieldIndex]) {
-			return columnCostRatio*o.testedRowCounts[columnIndex].Add(int64(rowCount)) > int64(len(o.references))
-		}
+	r.order.testedRowCounts[columnIndex].Store(0)
+	if slot := &r.order.block.decoded[columnIndex]; !r.order.isSmallColumn(values) {
+		slot.setValue(r.loader.getBulkCache(), values, values.GetMemorySize(), tierBulk)
+	} else if slot.CompareAndSwap(nil, values) {
+		r.growOrder(values.GetMemorySize())
 	}
-	return true
+	return values, nil
 }
 
 // columnBuilder holds the reusable memory for copying one field of a run to a column.

@@ -16,12 +16,20 @@ const (
 	// zoneCount is the number of equal row ranges, in append order, that the filters of a run tell apart.
 	zoneCount = 32
 	allZones  = zoneMask(1<<zoneCount - 1)
-	// bitsPerToken and probesPerToken give 1 false positive in 400 for the zone with the most tokens.
-	bitsPerToken   = 16
-	probesPerToken = 4
+	// bitsPerProbe and wordProbeCount give 1 false positive in 400 for the zone with the most tokens. A lookup tests every
+	// zone of a journal and decodes a batch for each hit, so IDs get idProbeCount, for 1 in 170,000.
+	bitsPerProbe   = 4
+	wordProbeCount = 4
+	idProbeCount   = 8
 	// recentTokenCount is the size of the direct-mapped table that drops repeated tokens of a zone.
 	recentTokenCount = 2048
 )
+
+// probeMultipliers derive independent positions from one token. They are odd and constant.
+var probeMultipliers = [idProbeCount]uint64{
+	0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9, 0x94d049bb133111eb, 0xd6e8feb86659fd93,
+	0xa0761d6478bd642f, 0xe7037ed1a0b428db, 0x8ebc6af09c88c6e3, 0x589965cc75374cc3,
+}
 
 // zoneMask has one bit per zone of a run.
 type zoneMask uint32
@@ -33,12 +41,13 @@ func (e *runExtent) getZoneRows() uint32 { return (e.rowCount + zoneCount - 1) /
 type zoneFilter struct {
 	field filter.Field
 	// kinds has the zones that hold a value of each kind.
-	kinds [row.KindMap + 1]zoneMask
-	masks []zoneMask
+	kinds      [row.KindMap + 1]zoneMask
+	masks      []zoneMask
+	probeCount int
 }
 
 func (f *zoneFilter) getMask(token uint64, probe int) *zoneMask {
-	index, _ := bits.Mul64(bits.RotateLeft64(token, probe*64/probesPerToken), uint64(len(f.masks)))
+	index, _ := bits.Mul64(token*probeMultipliers[probe], uint64(len(f.masks)))
 	return &f.masks[index]
 }
 
@@ -50,7 +59,7 @@ func (f *zoneFilter) findZones(predicate *filter.Predicate) (found zoneMask) {
 		}
 		if tokens, canMatch := predicate.GetRequiredTokens(row.Kind(kind)); canMatch {
 			for _, token := range tokens[:min(len(tokens), maxProbedTokens)] {
-				for probe := range probesPerToken {
+				for probe := 0; probe < f.probeCount && zones != 0; probe++ {
 					zones &= *f.getMask(token, probe)
 				}
 			}
@@ -175,11 +184,14 @@ func (b *filterBuilder) finish() *zoneFilter {
 		}
 	}
 	f := b.filter
+	if f.probeCount = wordProbeCount; f.kinds[row.KindID] != 0 {
+		f.probeCount = idProbeCount
+	}
 	// One zone with very many tokens must not enlarge the filters of all.
-	f.masks, b.filter = make([]zoneMask, bitsPerToken*min(maxCount, 64+4*len(b.tokens)/zoneCount)), nil
+	f.masks, b.filter = make([]zoneMask, bitsPerProbe*f.probeCount*min(maxCount, 64+4*len(b.tokens)/zoneCount)), nil
 	for zone, tokens := range zoneTokens {
 		for _, token := range tokens {
-			for probe := range probesPerToken {
+			for probe := range f.probeCount {
 				*f.getMask(token, probe) |= 1 << zone
 			}
 		}

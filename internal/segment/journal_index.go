@@ -146,7 +146,7 @@ func (x *JournalIndex) Warm(length uint32, read ReadFunc, fields []filter.Field,
 	if err != nil {
 		return err
 	}
-	loader := &journalLoader{journalPrefix: prefix, pacer: &pacing.Pacer{Yield: yield}}
+	loader := &journalLoader{journalPrefix: prefix, pacer: &pacing.Pacer{Yield: yield}, isWarming: true}
 	for index, run := range prefix.runs {
 		if err := loader.warmRun(run, fields); err != nil {
 			return err
@@ -196,14 +196,23 @@ func (x *JournalIndex) GetMemorySize() int64 {
 func (x *JournalIndex) ReleaseCache() {
 	runs, _ := x.getAllRuns()
 	for _, run := range runs {
-		x.cache.removeValue(cacheKey{owner: &run.order})
+		x.releaseOrder(run)
 		if late := run.late.Load(); late != nil && late.run != nil {
-			x.cache.removeValue(cacheKey{owner: &late.run.order})
+			x.releaseOrder(late.run)
 		}
 		for _, slice := range run.slices {
 			x.cache.removeValue(cacheKey{owner: &slice.rows})
 		}
 	}
+}
+
+func (x *JournalIndex) releaseOrder(run *journalRun) {
+	if order := run.order.Load(); order != nil {
+		for index := range order.block.decoded {
+			x.cache.removeValue(cacheKey{owner: &order.block.decoded[index]})
+		}
+	}
+	x.cache.removeValue(cacheKey{owner: &run.order})
 }
 
 func (x *JournalIndex) getAllRuns() (runs []*journalRun, batchCount int) {

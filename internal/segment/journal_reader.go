@@ -53,16 +53,36 @@ func (r *runReader) open(reader *partReader) (err error) {
 	return err
 }
 
-// loadValues returns the values of the own record of a row.
-func (r *runReader) loadValues(reference rowReference) (values []byte, err error) {
-	slice := r.run.slices[reference.sliceIndex:][:1]
-	rows := slice[0].rows.Load()
-	if rows == nil {
-		if rows, err = r.loader.loadRows(slice); err != nil {
-			return nil, err
-		}
+func (r *runReader) growOrder(size int) {
+	if size != 0 {
+		r.loader.index.cache.growValue(cacheKey{owner: &r.run.order}, r.order, size)
 	}
-	return rows.getValues(slice[0].startRow + uint32(reference.rowIndex)), nil
+}
+
+// loadValues returns the values of the own record of a row. They are valid until the next call.
+func (r *runReader) loadValues(reference rowReference) (values []byte, err error) {
+	slice := &r.run.slices[reference.sliceIndex]
+	if rows := slice.rows.Load(); rows != nil {
+		return rows.getValues(slice.startRow + uint32(reference.rowIndex)), nil
+	}
+	values, _, err = r.loader.loadEvictedValues(slice, slice.startRow+uint32(reference.rowIndex))
+	return values, err
+}
+
+// fetchValues is loadValues, but remembers a row for which it has to decode a batch.
+func (r *runReader) fetchValues(reference rowReference) ([]byte, error) {
+	slice := &r.run.slices[reference.sliceIndex]
+	if slice.rows.Load() != nil {
+		return r.loadValues(reference)
+	}
+	if values, ok := r.order.memo.getRow(reference); ok {
+		return values, nil
+	}
+	values, isFirstUse, err := r.loader.loadEvictedValues(slice, slice.startRow+uint32(reference.rowIndex))
+	if isFirstUse && err == nil {
+		r.growOrder(r.order.memo.addRow(reference, values))
+	}
+	return values, err
 }
 
 // findZones returns the zones of the run in which expression may be true. It builds missing filters if canBuild is set.

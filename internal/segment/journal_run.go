@@ -76,6 +76,7 @@ type runOrder struct {
 	references []rowReference
 	// testedRowCounts counts, by column, the rows in which scans have tested its field. It is nil if the block has no layout.
 	testedRowCounts []atomic.Int64
+	memo            runMemo
 }
 
 // rowReference locates a row in the batches of its run.
@@ -108,7 +109,7 @@ func (l *journalLoader) loadOrder(run *journalRun) (*runOrder, error) {
 	runSorterPool.Put(sorter)
 	order.dictionary.minShard, order.dictionary.maxShard = l.index.shard, l.index.shard
 	if run.wasSorted.Store(true); run.isFinal() {
-		run.order.setValue(l.index.cache, order, order.getMemorySize())
+		run.order.setValue(l.index.cache, order, order.getMemorySize(), tierIndex)
 	} else {
 		run.order.Store(order) // The next query usually replaces this run, so it must not evict anything.
 	}

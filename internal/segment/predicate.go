@@ -27,7 +27,8 @@ func newVerdict(isMatch bool) verdict {
 // predicateMatcher evaluates a predicate at most once per column entry and shared record.
 type predicateMatcher struct {
 	*filter.Predicate
-	buffer []byte
+	buffer   []byte
+	untested []uint16
 
 	dictionary *dictionary
 	bindings   shapeBindings
@@ -49,9 +50,14 @@ type predicateMatcher struct {
 
 func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
 	m.bindDictionary(reader.dictionary)
-	if m.hasOwnField && reader.journal != nil && !reader.journal.prefersColumns(m, len(rows)) {
-		return m.selectRecords(reader, rows, expected)
+	if m.hasOwnField && reader.journal != nil {
+		return m.selectRunRows(reader, rows, expected)
 	}
+	return m.selectBlockRows(reader, rows, expected)
+}
+
+// selectBlockRows is selectRows from columns and shared records.
+func (m *predicateMatcher) selectBlockRows(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
 	if m.hasOwnField {
 		if err := m.bindBlock(reader); err != nil {
 			return nil, err
@@ -83,7 +89,7 @@ func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expecte
 	return rows, nil
 }
 
-// selectRecords is selectRows for a run of a journal whose own records have the field.
+// selectRecords is selectRows from the records of a run of a journal.
 func (m *predicateMatcher) selectRecords(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
 	references, keptCount := reader.journal.order.references, 0
 	for _, rowIndex := range rows {

@@ -115,13 +115,11 @@ func (r *partReader) loadColumn(columnIndex int) (values *column.Column, err err
 		return values, nil
 	}
 	if r.journal != nil {
-		values, err = r.journal.buildColumn(columnIndex)
-	} else {
-		values = new(column.Column)
-		err = r.decodeColumn(columnIndex, values)
+		return r.journal.loadColumn(columnIndex)
 	}
-	if err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
-		r.growBlock(values.GetMemorySize())
+	values = new(column.Column)
+	if err = r.decodeColumn(columnIndex, values); err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
+		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, values.GetMemorySize())
 	}
 	return values, err
 }
@@ -139,15 +137,6 @@ func (r *partReader) decodeColumn(columnIndex int, values *column.Column) error 
 	return r.decodeExtent(r.block.extents[columnIndex], func(encoded []byte) bool {
 		return values.Decode(encoded, r.getField(columnIndex).kind, int(r.block.columns[columnIndex].valueCount))
 	})
-}
-
-// growBlock adds to the cached size of the current block.
-func (r *partReader) growBlock(size int) {
-	if r.journal != nil {
-		r.journal.loader.index.cache.growValue(cacheKey{owner: &r.journal.run.order}, r.journal.order, size)
-	} else {
-		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, size)
-	}
 }
 
 func (r *partReader) getOrigin(rowIndex int) *origin {

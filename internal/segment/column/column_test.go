@@ -95,9 +95,7 @@ func FuzzColumn(f *testing.F) {
 		kind, values := row.Kind(kindNumber)%(row.KindMap+1), bytes.Split(input, []byte(","))
 		c := new(Column)
 		if c.Decode(input, kind, 100) {
-			for valueIndex := range uint32(100) {
-				c.AppendValue(nil, valueIndex, 0)
-			}
+			readEveryWay(t, c, 100)
 		}
 		var spans []Span
 		var start uint32

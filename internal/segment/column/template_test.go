@@ -149,3 +149,40 @@ func FuzzTemplates(f *testing.F) {
 		}
 	})
 }
+
+// readEveryWay reads each value of a decoded column through every path that does not check it again.
+func readEveryWay(t *testing.T, c *Column, valueCount int) {
+	var writer JSONWriter
+	fields := []JSONField{writer.NewField("", c, 0)}
+	for valueIndex := range uint32(valueCount) {
+		expected := row.AppendValueJSON(nil, c.GetEntry(c.GetEntryIndex(valueIndex), 0, new([]byte)))
+		if actual := writer.AppendRow(nil, fields, valueIndex, 0); !bytes.Equal(actual, expected) {
+			t.Fatalf("value %d has the JSON %s, expected %s", valueIndex, actual, expected)
+		}
+	}
+	if c.Kind == row.KindString {
+		checkCandidates(t, c, nil, []byte("ser3"))
+	}
+	c.Expand(new(pacing.Pacer))
+}
+
+// A checksum rejects these changes first, unless a faulty builder made them.
+func TestDamagedTemplatesAreRejectedOrReadable(t *testing.T) {
+	values := make([]string, minTemplatedEntries)
+	for index := range values {
+		values[index] = fmt.Sprintf(`%c "user%d_name" %d %016x %d %d %d`, 'g'+index%3, index%5, 1e9+index, uint64(1+index%4)*hashMultiplier, index, 7*index, 3*index)
+	}
+	c := new(Column)
+	encoded := checkStrings(t, &Encoder{Pacer: new(pacing.Pacer)}, c, values)
+	if c.representation != entriesTemplated || c.templates.repeatedCount == 0 || c.templates.texts.EntryCount == 0 {
+		t.Fatalf("column has the templates %+v, expected repeated numbers and text variables", c.templates)
+	}
+	for offset := range len(encoded) - len(c.templates.bits) + 2*bitMargin {
+		for _, value := range []byte{0, 1, 2, 3, 64, 130, 255, encoded[offset] + 1, encoded[offset] - 1} {
+			damaged := slices.Clone(encoded)
+			if damaged[offset] = value; c.Decode(damaged, row.KindString, len(values)) {
+				readEveryWay(t, c, len(values))
+			}
+		}
+	}
+}

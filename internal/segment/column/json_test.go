@@ -1,0 +1,44 @@
+package column
+
+import (
+	"encoding/binary"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
+)
+
+func TestJSONWriterMatchesValueJSON(t *testing.T) {
+	encoder, edges := Encoder{Pacer: new(pacing.Pacer)}, []int64{0, 9, 99_999_999, 1e8, 1e16, -1, math.MinInt64, math.MaxInt64}
+	for _, test := range []struct {
+		kind     row.Kind
+		getValue func(index int) []byte
+	}{
+		{row.KindInt, func(index int) []byte { return binary.AppendVarint(nil, edges[index%len(edges)]) }},
+		{row.KindInt, func(index int) []byte {
+			return binary.AppendVarint(nil, edges[index%len(edges)]-int64(index/len(edges)))
+		}},
+		{row.KindUint, func(index int) []byte { return binary.AppendUvarint(nil, math.MaxUint64>>(index%64)-uint64(index/64)) }},
+		{row.KindString, func(index int) []byte { return []byte(strings.Repeat("x", index%40) + "\"\xff"[:index%3]) }},
+	} {
+		var buffer []byte
+		spans := make([]Span, 600)
+		for index := range spans {
+			start := len(buffer)
+			buffer = append(buffer, test.getValue(index)...)
+			spans[index] = Span{Start: uint32(start), End: uint32(len(buffer))}
+		}
+		var writer JSONWriter
+		c, longPrefix := encoder.BuildColumn(test.kind, buffer, spans, nil), strings.Repeat("p", shortTextSize)
+		fields := []JSONField{writer.NewField(longPrefix[1:], c, 0), writer.NewField(longPrefix, c, 1)}
+		for index := range len(spans) - 1 {
+			expected := row.AppendValueJSON([]byte(longPrefix[1:]), row.Value{Kind: test.kind, Data: test.getValue(index)})
+			expected = row.AppendValueJSON(append(expected, longPrefix...), row.Value{Kind: test.kind, Data: test.getValue(index + 1)})
+			if actual := writer.AppendRow(make([]byte, 0, index), fields, uint32(index), 0); string(actual) != string(expected) {
+				t.Fatalf("row %d is %s, expected %s", index, actual, expected)
+			}
+		}
+	}
+}
