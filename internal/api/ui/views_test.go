@@ -172,6 +172,23 @@ func TestHistogramZooms(t *testing.T) {
 	waitForValue(b, "document.activeElement.id", "histogram-plot")
 }
 
+func TestSearchSendsOneCountWithATimeout(t *testing.T) {
+	const countRequests = `performance.getEntriesByType("resource").filter((entry) => entry.name.endsWith("/count")).length`
+	lines := slices.Repeat([]string{formatRow(0, `"resource":{"service.name":"old"}`)}, 5)
+	_, b := openRows(t, append(lines, slices.Repeat([]string{formatRow(1, `"resource":{"service.name":"new"}`)}, 900)...)...)
+	b.waitForTexts(".field-value > span:first-of-type", "new")
+	waitForValue(b, countRequests, 1)
+	b.clickElement("#fields p button")
+	b.waitForTexts(".field-value > b", "900", "5")
+
+	evaluate[any](b, `void (AbortSignal.timeout = () => AbortSignal.abort(new DOMException("", "TimeoutError")))`)
+	b.clickElement("#run")
+	b.waitForTexts(searchBadge, "Not fully read")
+	b.clickElement("#histogram button")
+	b.waitForTexts("#total", "905 rows")
+	b.waitForTexts(searchBadge, "Complete")
+}
+
 func TestTraceAndContext(t *testing.T) {
 	formatSpan := func(offset time.Duration, name, spanID, parentID string) string {
 		return formatRow(offset, `"signal":"span","group":1,"name":%q,"trace_id":"ab","span_id":%q,"parent_span_id":%q,"duration_ns":1000`, name, spanID, parentID)

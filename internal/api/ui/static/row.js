@@ -28,7 +28,7 @@ function getFieldName({ section, key }, attributeKeys) {
     if (BUILTIN_FIELDS.includes(key)) return key;
     return UNQUERYABLE_KEYS.includes(key) || quoteText(key) !== key ? undefined : `.${key}`;
   }
-  const isAmbiguous = BUILTIN_FIELDS.includes(key) || UNQUERYABLE_KEYS.includes(key) || /^($|\.|attributes\.|resource\.)/.test(key)
+  const isAmbiguous = BUILTIN_FIELDS.includes(key) || UNQUERYABLE_KEYS.includes(key) || /^($|\.|(attributes|resource)(_label)?\.)/.test(key)
     || (section === "resource" && attributeKeys.has(key));
   return (isAmbiguous ? `${section}.` : "") + quoteText(key);
 }
@@ -46,6 +46,13 @@ export class Row {
 
   getJSON(key, section = "") {
     return this.fields.find((field) => field.key === key && field.section === section)?.json;
+  }
+
+  /** Returns the first value of the field that name selects in a query. */
+  getFieldJSON(name) {
+    const findField = (section) => this.fields.find((field) => field.section === section
+      && (field.name === name || `${section}.${quoteText(field.key)}` === name));
+    return (findField("") ?? findField("attributes") ?? findField("resource"))?.json;
   }
 
   getText(key, section) {

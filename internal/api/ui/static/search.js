@@ -14,6 +14,8 @@ import { createStatus } from "./status.js";
 import { SECOND, floorTime, formatRange, formatTime } from "./time.js";
 
 const MAX_BUCKET_COUNT = 150;
+// The range of a search can hold billions of rows. A longer count runs only if the user asks for it.
+const COUNT_TIMEOUT_SECONDS = 10;
 
 export class Search {
   /** The answer of the count API, or {error}. It is undefined until the count has ended. */
@@ -29,7 +31,7 @@ export class Search {
       request.snapshot = this.pager.snapshot;
       resolve();
     }, { once: true }));
-    this.started.then(() => this.#loadCount());
+    this.started.then(() => this.#loadCount(AbortSignal.any([signal, AbortSignal.timeout(1000 * COUNT_TIMEOUT_SECONDS)])));
     for (const id of ["histogram", "fields"]) setChildren(getElement(id));
     this.pager.loadPage(PAGE_LIMIT);
   }
@@ -44,16 +46,22 @@ export class Search {
     if (rows.length === 0 || rows.length < this.pager.rowCount) return;
     const samples = rows.map((json) => new Row(json));
     queryBox.addSamples(samples);
-    this.started.then(() => showFields(samples, this.request, this.signal));
+    this.started.then(() => showFields(samples, this));
   }
 
-  async #loadCount() {
+  async #loadCount(signal) {
     const buckets = new Buckets(this.request, MAX_BUCKET_COUNT), container = getElement("histogram");
     setChildren(container, createElement("p.empty", {}, "Counting…"));
-    const count = await fetchCount({ ...this.request, bucket: buckets.step, by: "severity" }, this.signal).catch((error) => ({ error }));
+    const count = await fetchCount({ ...this.request, bucket: buckets.step, by: "severity" }, signal).catch((error) => ({ error }));
     if (this.signal.aborted) return;
     this.#count = count;
-    setChildren(container, count.error ? createStatus({ error: count.error, onRetry: () => this.#loadCount() }) : createHistogram(count, buckets));
+    const onRetry = () => this.#loadCount(this.signal);
+    if (count.error?.name === "TimeoutError") {
+      setChildren(container, createElement("p.empty", {}, `The count was stopped after ${COUNT_TIMEOUT_SECONDS} s. Shorten the range or name groups, or `,
+        createElement("button", { onclick: onRetry }, "Count without a timeout")));
+    } else {
+      setChildren(container, count.error ? createStatus({ error: count.error, onRetry }) : createHistogram(count, buckets));
+    }
     this.pager.dispatchEvent(new Event("change")); // Its listeners also show the count's total and gaps.
   }
 
