@@ -49,6 +49,9 @@ type Error struct {
 	Status  int    `json:"-"`
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// Line and Column locate a syntax error in Query.Query, and are 0 otherwise. They count from 1, Column in code points.
+	Line   int `json:"line"`
+	Column int `json:"column"`
 
 	retryAfter time.Duration
 }
@@ -187,7 +190,8 @@ func (c *Client) send(ctx context.Context, r request) ([]byte, error) {
 		index = (index + 1) % len(c.addresses)
 		c.addressIndex.Store(int64(index))
 		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		if attempt == c.maxAttempts || ctx.Err() != nil || isUntrusted && attempt >= len(c.addresses) {
+		isMisconfigured := isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
+		if attempt == c.maxAttempts || ctx.Err() != nil || isMisconfigured && attempt >= len(c.addresses) {
 			return nil, err
 		}
 		if attempt%len(c.addresses) == 0 { // Every address has failed once more.

@@ -93,6 +93,14 @@ func TestAppendRetriesWithOneKeyOnNextAddress(t *testing.T) {
 	}
 }
 
+func TestSyntaxErrorHasItsPosition(t *testing.T) {
+	c := newClient(t, []http.HandlerFunc{newResponder(400, `{"error":{"code":"invalid_request","message":"query","line":2,"column":7}}`)})
+	_, err := c.Query(t.Context(), client.Query{})
+	if responseErr, ok := errors.AsType[*client.Error](err); !ok || responseErr.Line != 2 || responseErr.Column != 7 {
+		t.Errorf("error is %#v; expected line 2 and column 7", err)
+	}
+}
+
 func TestErrorResponses(t *testing.T) {
 	for _, test := range []struct {
 		status           int

@@ -69,6 +69,8 @@ func Run(ctx context.Context, arguments []string, streams Streams) int {
 	)
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append([]string{"--help"}, arguments[min(1, len(arguments)):]...)
+	} else if arguments[0] == "--version" {
+		arguments = []string{"version"}
 	}
 	command, err := parser.Parse(arguments)
 	if hasPrintedHelp {
@@ -81,6 +83,9 @@ func Run(ctx context.Context, arguments []string, streams Streams) int {
 	err = command.Run()
 	if err == nil || errors.Is(err, errOutputClosed) {
 		return exitSuccess
+	}
+	if hint := getErrorHint(err); hint != "" {
+		err = fmt.Errorf("%w\n%s", err, hint)
 	}
 	streams.printMessage("%v", err)
 	if errors.Is(err, client.ErrIncomplete) {

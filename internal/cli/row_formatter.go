@@ -11,7 +11,10 @@ import (
 	"github.com/tovana/tollway/client"
 )
 
-const rowTimeLayout = "2006-01-02T15:04:05.000000000Z"
+const (
+	rowTimeLayout   = "2006-01-02T15:04:05.000000000Z"
+	otlpStatusError = 2
+)
 
 // rowFormatter prints each row on one line.
 type rowFormatter struct{ isJSON, isTerminal, hasColor bool }
@@ -55,12 +58,28 @@ func (f rowFormatter) appendText(dst []byte, row *client.Row) []byte {
 	}
 	if row.Signal == client.SignalSpan {
 		dst = f.appendField(dst, "duration", row.Duration.String())
+		dst = f.appendSpanError(dst, row)
 	}
 	for _, name := range slices.Sorted(maps.Keys(row.Attributes)) {
 		dst = f.appendField(dst, name, row.Attributes[name])
 	}
 	if row.TraceID != "" {
 		dst = f.appendField(dst, "trace_id", row.TraceID)
+	}
+	return dst
+}
+
+// appendSpanError appends the status of a span that has failed.
+func (f rowFormatter) appendSpanError(dst []byte, row *client.Row) []byte {
+	var status struct {
+		Code    int
+		Message string
+	}
+	if json.Unmarshal(row.Extra["status"], &status) != nil || status.Code != otlpStatusError {
+		return dst
+	}
+	if dst = f.appendStyled(append(dst, ' '), styleRed, "status=ERROR"); status.Message != "" {
+		dst = f.appendField(dst, "status.message", status.Message)
 	}
 	return dst
 }
