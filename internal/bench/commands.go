@@ -87,6 +87,9 @@ func (x *extendedRunner) runExport(ctx context.Context, number uint64) error {
 		attemptCount++
 		// A signal can arrive between the rename and the exit.
 		if err := runCommand(ctx, random, attemptCount <= interruptionCount, x.options.Addresses, arguments...); !hasFile(path) {
+			if query.Start < x.checker.GetRetentionFloor(time.Now()) {
+				return errGone
+			}
 			return cmp.Or(err, errors.New("tollway export succeeded without a file"))
 		}
 		record.MarkSnapshotTaken()

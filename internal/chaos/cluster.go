@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -64,7 +65,7 @@ func startRestoreCluster(ctx context.Context, options Options, abort func(error)
 	}
 	return startFleet(ctx, fleet.Options{
 		DataDirectory: filepath.Join(options.DataDirectory, "restored"), NodeCount: replicaCount, BasePort: options.BasePort,
-		ServeArguments: options.getServeArguments(), OnExit: func(_ int, err error) { abort(err) },
+		ServeArguments: []string{fmt.Sprint("--groups=", options.GroupCount)}, OnExit: func(_ int, err error) { abort(err) },
 	})
 }
 

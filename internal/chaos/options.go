@@ -35,6 +35,7 @@ type Options struct {
 	NodeCount     int           `name:"nodes" default:"7" help:"Number of nodes, at least 3."`
 	GroupCount    int           `name:"groups" default:"24" help:"Number of groups."`
 	SealInterval  time.Duration `default:"5s" help:"Time for which a journal is active."`
+	Retention     time.Duration `default:"336h" help:"Age at which rows are deleted. Below --duration, cursors expire during the run."`
 	PinTimeout    time.Duration `default:"3s" help:"Time for which a query holds its generation. Segments move to catalog pages at 60 times this age."`
 	BasePort      int           `help:"First of 10 loopback ports per node, and 30 more for the check backup (default: free ones)."`
 	DataDirectory string        `name:"data-dir" type:"path" placeholder:"DIR" help:"New or empty directory for the cluster and its logs. Default: a temporary one, which is kept only if the run fails."`
@@ -74,7 +75,7 @@ func (o *Options) checkValues() error {
 
 func (o *Options) getServeArguments() []string {
 	return []string{
-		fmt.Sprint("--groups=", o.GroupCount), fmt.Sprint("--seal-interval=", o.SealInterval),
+		fmt.Sprint("--groups=", o.GroupCount), fmt.Sprint("--seal-interval=", o.SealInterval), fmt.Sprint("--retention=", o.Retention),
 		// Short values put reclaim and expired pins inside the life of a query.
 		fmt.Sprint("--journal-retention=", journalRetention), fmt.Sprint("--pin-timeout=", o.PinTimeout),
 	}
@@ -82,7 +83,7 @@ func (o *Options) getServeArguments() []string {
 
 func (o *Options) getLoadOptions(addresses []string) bench.Options {
 	load := bench.NewOptions(addresses...)
-	load.Duration, load.Seed, load.GroupCount = o.Duration, o.Seed, o.GroupCount
+	load.Duration, load.Seed, load.GroupCount, load.Retention = o.Duration, o.Seed, o.GroupCount, o.Retention
 	load.RowsPerSecond, load.QueriesPerSecond = o.RowsPerSecond, o.QueriesPerSecond
 	load.Checks, load.WorkDirectory = o.Checks, o.DataDirectory
 	load.AbandonedCursors = 100 // They are resumed after the last fault.
