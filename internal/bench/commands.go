@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tovana/tollway/internal/history"
@@ -40,19 +41,42 @@ func describeCommandError(command *exec.Cmd, messages *bytes.Buffer, err error) 
 	return fmt.Errorf("tollway %s: %w: %#.500q", command.Args[1], err, strings.TrimSpace(messages.String()))
 }
 
-// runCommand runs a command to its end or, if isInterrupted, sends it SIGKILL or SIGINT at a random time.
-func runCommand(ctx context.Context, random *rand.Rand, isInterrupted bool, addresses []string, arguments ...string) error {
-	timeout := commandTimeout
-	if isInterrupted {
-		timeout = time.Duration(float64(25*time.Millisecond)*(1+random.Float64())) << random.IntN(6)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// runCommand runs a command. Unless isDue is nil, it sends SIGKILL or SIGINT shortly after that first returns true.
+func runCommand(ctx context.Context, random *rand.Rand, isDue func() bool, addresses []string, arguments ...string) error {
+	const pollInterval, maxDelay = 5 * time.Millisecond, 30 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	defer cancel()
 	command, messages := newCommand(ctx, random, addresses, arguments...)
-	if isInterrupted && random.IntN(2) == 0 {
-		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	if isDue != nil {
+		if random.IntN(2) == 0 {
+			command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+		}
+		delay := time.Duration(random.Int64N(int64(maxDelay)))
+		watcher.Go(func() {
+			for !isDue() && sleepUntil(ctx, time.Now().Add(pollInterval)) {
+			}
+			sleepUntil(ctx, time.Now().Add(delay))
+			cancel()
+		})
 	}
 	return describeCommandError(command, messages, command.Run())
+}
+
+// watchFile returns a function that reports whether the file has changed or appeared since this call.
+func watchFile(path string) (hasChanged func() bool) {
+	original, _ := os.ReadFile(path) // An absent file is empty.
+	return func() bool {
+		content, _ := os.ReadFile(path)
+		return !bytes.Equal(content, original)
+	}
+}
+
+// drawDeadline returns a function that reports whether a random time of 25 ms to 1.6 s has passed.
+func drawDeadline(random *rand.Rand) (hasPassed func() bool) {
+	deadline := time.Now().Add(25 * time.Millisecond << random.IntN(7))
+	return func() bool { return time.Now().After(deadline) }
 }
 
 func hasFile(path string) bool {
@@ -60,9 +84,9 @@ func hasFile(path string) bool {
 	return err == nil
 }
 
-// runExport exports the newest rows of all groups. It interrupts the first attempts, and checks the file.
+// runExport exports the newest rows of all groups. It interrupts the first attempts after a checkpoint each, and checks the file.
 func (x *extendedRunner) runExport(ctx context.Context, number uint64) error {
-	const interruptionCount, age = 4, 10 * time.Second
+	const interruptionCount, age = 3, 10 * time.Second
 	directory, err := os.MkdirTemp(x.options.WorkDirectory, "export-")
 	if err != nil {
 		return err
@@ -84,9 +108,12 @@ func (x *extendedRunner) runExport(ctx context.Context, number uint64) error {
 		} else {
 			record = x.checker.BeginQuery(&query, false)
 		}
-		attemptCount++
+		var isDue func() bool
+		if attemptCount++; attemptCount <= interruptionCount {
+			isDue = watchFile(path + ".checkpoint")
+		}
 		// A signal can arrive between the rename and the exit.
-		if err := runCommand(ctx, random, attemptCount <= interruptionCount, x.options.Addresses, arguments...); !hasFile(path) {
+		if err := runCommand(ctx, random, isDue, x.options.Addresses, arguments...); !hasFile(path) {
 			if query.Start < x.checker.GetRetentionFloor(time.Now()) {
 				return errGone
 			}
@@ -118,29 +145,32 @@ func (x *extendedRunner) runBackupAndRestore(ctx context.Context, _ uint64) erro
 	}
 	defer os.RemoveAll(directory)
 	random, query := x.newRandom(streamAbandonedCursor, 0), workload.NewFullQuery()
-	runTransfer := func(verb string, isInterrupted bool, addresses []string) error {
-		return runCommand(ctx, random, isInterrupted, addresses, verb, directory)
+	runBackup := func(isDue func() bool) error {
+		return runCommand(ctx, random, isDue, x.options.Addresses, "backup", directory)
+	}
+	runRestore := func(isDue func() bool) error {
+		return runCommand(ctx, random, isDue, x.options.RestoreAddresses, "restore", directory)
 	}
 	var record *history.Query
 	for number := range backupCount {
 		sleepUntil(ctx, x.phaseStart.Add(x.options.Duration/(backupCount+1)*time.Duration(number+1)))
-		_ = runTransfer("backup", true, x.options.Addresses) // Whatever it leaves, the next attempt must succeed.
+		_ = runBackup(drawDeadline(random)) // Whatever it leaves, the next attempt must succeed.
 		err := x.retryOperation(ctx, func() error {
 			record = x.checker.BeginQuery(&query, false)
-			return runTransfer("backup", false, x.options.Addresses)
+			return runBackup(nil)
 		})
 		if err != nil {
 			return err
 		}
 		x.addCount("backups", 1)
 	}
-	_ = runTransfer("backup", true, x.options.Addresses) // It must leave the previous backup or a newer one.
+	_ = runBackup(drawDeadline(random)) // It must leave the previous backup or a newer one.
 	record.MarkSnapshotTaken()
 
 	for !x.isLoadOver.Load() && sleepUntil(ctx, time.Now().Add(time.Second)) { // A restore would compete with the load.
 	}
-	if runTransfer("restore", true, x.options.RestoreAddresses) != nil {
-		if err := runTransfer("restore", false, x.options.RestoreAddresses); err != nil {
+	if runRestore(drawDeadline(random)) != nil {
+		if err := runRestore(nil); err != nil {
 			return err
 		}
 	}
