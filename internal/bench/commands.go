@@ -145,21 +145,22 @@ func (x *extendedRunner) runBackupAndRestore(ctx context.Context, _ uint64) erro
 	}
 	defer os.RemoveAll(directory)
 	random, query := x.newRandom(streamAbandonedCursor, 0), workload.NewFullQuery()
+	var record *history.Query // of the latest backup that is known to be complete
 	runBackup := func(isDue func() bool) error {
-		return runCommand(ctx, random, isDue, x.options.Addresses, "backup", directory)
+		attempt := x.checker.BeginQuery(&query, false)
+		err := runCommand(ctx, random, isDue, x.options.Addresses, "backup", directory)
+		if err == nil {
+			record = attempt
+		}
+		return err
 	}
 	runRestore := func(isDue func() bool) error {
 		return runCommand(ctx, random, isDue, x.options.RestoreAddresses, "restore", directory)
 	}
-	var record *history.Query
 	for number := range backupCount {
 		sleepUntil(ctx, x.phaseStart.Add(x.options.Duration/(backupCount+1)*time.Duration(number+1)))
 		_ = runBackup(drawDeadline(random)) // Whatever it leaves, the next attempt must succeed.
-		err := x.retryOperation(ctx, func() error {
-			record = x.checker.BeginQuery(&query, false)
-			return runBackup(nil)
-		})
-		if err != nil {
+		if err := x.retryOperation(ctx, func() error { return runBackup(nil) }); err != nil {
 			return err
 		}
 		x.addCount("backups", 1)
