@@ -156,6 +156,17 @@ func (e *Engine) Continue(ctx context.Context, encodedCursor string, limit int) 
 	return e.prefetcher.continueQuery(ctx, encodedCursor, limit)
 }
 
+// ContinueRetained is Continue for a client that cannot handle Gone. It skips the rows that retention has passed.
+func (e *Engine) ContinueRetained(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
+	if page, err := e.Continue(ctx, encodedCursor, limit); failure.GetCode(err) != failure.Gone {
+		return page, err
+	}
+	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) {
+		run.cursor.Remaining = clampRange(run.cursor.Remaining, run.floor)
+		return run.readPage(ctx, limit)
+	})
+}
+
 func (e *Engine) readContinuation(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
 	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
 }

@@ -25,9 +25,11 @@ type fixture struct {
 	header http.Header
 }
 
+const retention = 24 * time.Hour
+
 func startFixture(t *testing.T) *fixture {
 	options := cluster.NewOptions(3)
-	options.Config.SealInterval = 4 * time.Second
+	options.Config.SealInterval, options.Config.Retention = 4*time.Second, retention
 	f := &fixture{t, cluster.Start(options), time.Now().Add(-10 * time.Minute).Truncate(time.Second), http.Header{}}
 	t.Cleanup(func() { f.check(f.Close()) })
 	f.check(f.WaitReady(t.Context()))

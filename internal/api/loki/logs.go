@@ -41,12 +41,12 @@ func (s *server) writeLogs(ctx context.Context, r *request, pipeline *logql.Pipe
 	return err
 }
 
-// scanEntries visits the rows of one snapshot, until the scan reaches a time for which isNeeded is false. It sets
+// scanEntries visits the retained rows of one snapshot, until the scan reaches a time for which isNeeded is false. It sets
 // selected.Snapshot.
 func (s *server) scanEntries(ctx context.Context, selected *query.Query, pageSize int, isNeeded func(time int64) bool, visit func(*logql.Entry) error) error {
 	reader := logql.NewRowReader()
 	page, err := s.engine.Start(ctx, *selected, min(pageSize, query.MaxLimit))
-	for ; err == nil; page, err = s.engine.Continue(ctx, page.NextCursor, pageSize) {
+	for ; err == nil; page, err = s.engine.ContinueRetained(ctx, page.NextCursor, pageSize) {
 		selected.Snapshot = page.Snapshot
 		if err := visitPage(ctx, page, reader, isNeeded, visit); err != nil || page.NextCursor == "" || !isNeeded(page.Coverage.ScannedTo) {
 			return err

@@ -114,3 +114,20 @@ func TestUnreadableRowsAreErrors(t *testing.T) {
 		}
 	})
 }
+
+// A parser makes the evaluation read several pages, between which the floor passes rows of its range.
+func TestQueryOutlastsTheRetentionOfItsOldestRows(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		rows := []string{f.formatRow(0, "a", "n=1", "")}
+		for index := range 200 {
+			rows = append(rows, f.formatRow(time.Since(f.origin)-retention+time.Second+time.Duration(index)*500*time.Millisecond, "a", "n=0", ""))
+		}
+		f.appendRows(rows...)
+		f.Network.SetLatency(50*time.Millisecond, 50*time.Millisecond)
+		for _, direction := range []string{"backward", "forward"} {
+			for end := time.Now().Add(25 * time.Second); time.Now().Before(end); { // The floor rises every 10 s.
+				f.checkEqual(direction, f.getLines(`{} | logfmt | n > 0`, "since", "48h", "limit", "1", "direction", direction), []string{"n=1"})
+			}
+		}
+	})
+}
