@@ -21,6 +21,7 @@ faults and 100 million checked rows on real processes, in minutes.
 | Seed 4, after 63 faults: six gaps with no disk lost | Nodes never called `journal.RecordStart`. Two were killed between join and open, and each skipped incarnation looked like an old disk. | Record the start before the join. |
 | Seed 4, after 267 faults: a node exited | An empty disk with failing syncs could not store the identity. | Retry, before the join. |
 | Seed 3, after 295 faults: about 800 unpublished windows, still growing 2 minutes later | With 500 to 1,500 scans queued, earliest-deadline order gave a build 1 ms per pass through the queue. More journals made scans slower still. | Builds get every second grant of an overloaded pool. A 100 ms build beside 500 queries took 35 s of simulated time, and now under 0.3 s. |
+| Seed 4 with `--retention 1m`: two Loki queries answered 410 | The evaluation pages through a cursor, and the floor rose between two pages. | It continues above the floor. |
 
 Each fix has a deterministic regression test, and each failing seed passed afterwards with the same flags. Seed 3 did
 not enter the overload again, so only the regression test shows that the last fix ends one.

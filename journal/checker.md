@@ -35,8 +35,32 @@ never depends on a clock, and doubt always favours the server. Each row of the t
 - Rows concurrent with the first page may be present or absent, individually.
 - A range that starts below the floor justifies Gone even if it had no rows there. The audit starts at the oldest row.
 - Whether a reported gap was necessary, `coverage` and `stats`.
-- Counts without a cursor, or with gaps.
+- Counts without a cursor, or with gaps; tails with `allow_incomplete`; Loki's metric queries, labels and WebSocket; CSV and Parquet.
 - A changed key escapes the fingerprint once in 65,535 times.
+
+## Tails, tokens, Loki, exports and backups
+
+Each is reduced to the page check, with other bounds on its snapshot and, where order no longer rules out repeats, a bitmap of rows.
+
+| Promise | Rows that it must have | Rows that it must not have |
+| --- | --- | --- |
+| Tail | Sent after its start returned; acknowledged, or returned to anyone | Acknowledged before its start was sent; delivered before |
+| Query, then a tail from its token | All, in one of the two | In both |
+| Query on a token | Those of the first query on it | Matching the first query but absent from it; sent after its first page |
+| Loki | Acknowledged before the request, up to and including the last timestamp | As a first page |
+| Export | Acknowledged before the attempt that wrote the first checkpoint | Sent after that attempt |
+| Restored backup | Acknowledged before the last complete backup began | Sent after the last attempt |
+
+No answer says that a tail has caught up, so a missing row is reported only after the audit's timeout. A row whose append
+overlaps a tail's start may be in it or not; requiring all rows *acknowledged* after the start would blame a slow response.
+
+`extended_test.go` seeds 16 bugs in the reference server. Exports and backups run the real commands, so their bugs were seeded in the product:
+
+| Seeded bug | Result |
+| --- | --- |
+| A tail does not drop later copies of a batch | `repeated_row`, for hedged and for keyed batches |
+| A resumed export starts from its first row | Missed at first: signals at random times left no checkpoint in 3 exports. They now follow a checkpoint: `wrong_order`, `outside_snapshot` |
+| A backup omits the last batch, or half, of each shard | Missed three times, and blamed on loose bounds. In fact the command's own comparison of digests refused each such backup, and the retry succeeded once the journals were published. With that comparison removed too: `missing_row` |
 
 ## State
 
