@@ -70,4 +70,15 @@ transfer. The cursor carries one bit for this.
 | `GOGC=400` | Ingest 5.7 and 5.2 µs per row at 100; 6.1 and 5.3 at 400. |
 | `GODEBUG=madvdontneed=0` | Ingest about 10% better and next pages 10 to 28%, export 5 to 12% worse, in two pairs of runs. Freed memory would count as resident, so it is not the default. |
 
-Not tried: decoding the blocks of a sparse page in parallel, and returning rows with the keys when one source fills a page.
+## Prefetch for programs, and rows with a lookup's keys
+
+A dense page is 2 ms of work at the node, and then about as long on the wire and in the client. The node now reads the next page
+meanwhile, but only for a client that followed its last cursor within 75 ms. The reference mix pauses longer, so unlike the
+prefetch above it costs that mix nothing, and gains it nothing. The next page on three nodes went from 3.3–4.7 to 1.6–2.5 ms
+(ranges of 10 and 4 means of 100 pages, not alternated). A client that does no work between pages gains less.
+
+A lookup's scan returns up to 64 rows with their keys. That was not timed alone; it removes one round trip of about 0.5 ms.
+What remains of a 4.7 ms lookup, in medians of 41: 0.9 for the leader's generation and the frontiers, 0.7 for the scan's round
+trip, 1.0 to 1.4 at the slowest replica, and 1.3 for HTTP and the client. The peer needs neither of the first two.
+
+Not tried: decoding the blocks of a sparse page in parallel, and scanning while the leader is read.

@@ -1,7 +1,8 @@
 # Part format and journal index
 
 The problem: a page of 1,000 rows should cost about a millisecond, a trace lookup should be cheap across thousands of
-parts, and building plus verifying should stay under 2 µs per row. `docs/formats/part.md` has the result.
+parts, and building plus verifying should stay under 2 µs per row. `docs/formats/part.md` has the result, and
+`packed-columns.md` says why columns are no longer Huffman-coded.
 
 Figures are ranges of three runs of `go test -run - -bench . -cpu 1 ./internal/segment` on a shared AMD EPYC VM, with
 500,000 generated rows of all services in one shard. Several benchmarks ran at once on separate cores, and one binary varied

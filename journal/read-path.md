@@ -3,6 +3,7 @@
 The problem: on 5 nodes at 17,000 rows/s, first pages took 187 ms at p99, continuations 66 ms and ID lookups 185 ms. The
 journal index took 15% of all CPU, on the queries' time: it encoded each row into a columnar part up to four times, and
 decoded the columns again to fetch. `docs/architecture.md` has the result.
+`packed-columns.md` has the later work on parts, which replaced partial decoding and the cache of sparse rows.
 
 All figures are from AMD EPYC VMs, where one binary varies by up to 2× between runs. Benchmarks read 500,000 generated rows
 of all services in one shard, on one core. A page is scan, fetch and JSON of up to 1,000 rows. "Cold" starts with an empty

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -279,11 +280,14 @@ func compareScan(t testing.TB, sources []Source, request ScanRequest, model []mo
 	return nil
 }
 
+var expectedEncoders = sync.Pool{New: func() any { return new(row.JSONEncoder) }}
+
 func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Row) error {
 	t.Helper()
 	isEqual := func(a, b row.Record) bool { return bytes.Equal(a.Shape, b.Shape) && bytes.Equal(a.Values, b.Values) }
 	var text []byte
-	remaining, encoder := expected, new(row.JSONEncoder)
+	remaining, encoder := expected, expectedEncoders.Get().(*row.JSONEncoder)
+	defer expectedEncoders.Put(encoder)
 	if err := FetchJSON(source, keys, 3, &text, nil, func() bool {
 		if expectedText := encoder.Append(nil, 3, remaining[0]); !bytes.Equal(text, expectedText) {
 			t.Fatalf("fetched %s, expected %s", text, expectedText)
