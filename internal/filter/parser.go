@@ -141,6 +141,9 @@ func (p *parser) parseOperand() (*Expression, error) {
 	start := p.offset
 	isNegation := p.consumeKeyword("NOT")
 	if !isNegation && !p.hasPrefix("(") {
+		if err := p.checkKeywordCase(); err != nil {
+			return nil, err
+		}
 		return p.parsePredicate()
 	}
 	if p.depth++; p.depth > MaxNesting {
