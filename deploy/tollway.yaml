@@ -2,7 +2,7 @@
 data-dir: /var/lib/tollway
 secrets-dir: /etc/tollway/secrets
 memory-mib: 4096
-retention: 336h
+retention: 14d
 seeds:
   - a.tollway.example:7402
   - b.tollway.example:7402

@@ -31,6 +31,10 @@ func (c *appendCommand) Run(ctx context.Context, streams Streams) error {
 			return err
 		}
 	}
+	// The first signal ends the input, so that the buffered lines are stored and reported. A second one ends the process.
+	ctx, stop := cancelOnSignal(ctx)
+	defer stop()
+	context.AfterFunc(ctx, stop)
 	appender := fileAppender{client: apiClient, streams: streams}
 	for _, name := range c.Files {
 		if err = appender.appendFile(ctx, name); err != nil {
@@ -63,9 +67,9 @@ func (a *fileAppender) appendFile(ctx context.Context, name string) error {
 		defer file.Close()
 		input = file
 	}
-	for chunk, err := range readChunks(input) {
+	for chunk, err := range readChunks(ctx, input) {
 		if err == nil {
-			err = a.appendChunk(ctx, name, chunk)
+			err = a.appendChunk(context.WithoutCancel(ctx), name, chunk)
 		}
 		if err != nil && chunk.firstLine > 1 {
 			return fmt.Errorf("%s: %w\nThe lines before line %d were processed; continue from there", name, err, chunk.firstLine)

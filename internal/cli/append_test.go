@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 
 	"github.com/tovana/tollway/client"
 )
@@ -85,11 +87,28 @@ func TestReadChunksFlushesSlowInput(t *testing.T) {
 		reader, writer := io.Pipe()
 		go fmt.Fprint(writer, "1\n2")
 		var chunks []string
-		for chunk, err := range readChunks(reader) {
+		for chunk, err := range readChunks(t.Context(), reader) {
 			chunks = append(chunks, fmt.Sprintf("%d %q %v", chunk.firstLine, chunk.data, err))
 			writer.Close()
 		}
 		if actual, expected := strings.Join(chunks, ", "), `1 "1\n" <nil>, 2 "2" <nil>`; actual != expected {
+			t.Errorf("chunks are %s; expected %s", actual, expected)
+		}
+	})
+}
+
+func TestReadChunksFlushesOnInterrupt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		go fmt.Fprint(writer, "1\n2")
+		time.AfterFunc(flushInterval/2, cancel)
+		var chunks []string
+		for chunk, err := range readChunks(ctx, reader) {
+			chunks = append(chunks, fmt.Sprintf("%d %q %v", chunk.firstLine, chunk.data, err))
+		}
+		if actual, expected := strings.Join(chunks, ", "), `1 "1\n" <nil>, 2 "" context canceled`; actual != expected {
 			t.Errorf("chunks are %s; expected %s", actual, expected)
 		}
 	})
@@ -102,7 +121,7 @@ func TestReadChunksReportsErrors(t *testing.T) {
 	} {
 		var data []byte
 		var lastErr error
-		for chunk, err := range readChunks(io.MultiReader(strings.NewReader("{}\n{"), tail)) {
+		for chunk, err := range readChunks(t.Context(), io.MultiReader(strings.NewReader("{}\n{"), tail)) {
 			data, lastErr = append(data, chunk.data...), err
 		}
 		if string(data) != "{}\n" || lastErr == nil || !strings.Contains(lastErr.Error(), expected) {

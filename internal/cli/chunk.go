@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,7 +45,8 @@ func (c chunk) getRowLineNumbers() []int {
 }
 
 // readChunks splits input into chunks. An error is the last value; its chunk has the first line that was not yielded.
-func readChunks(input io.Reader) iter.Seq2[chunk, error] {
+// When ctx ends, the buffered whole lines are yielded before its cause.
+func readChunks(ctx context.Context, input io.Reader) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		done := make(chan struct{})
 		defer close(done)
@@ -71,6 +73,8 @@ func readChunks(input io.Reader) iter.Seq2[chunk, error] {
 					continue
 				}
 			case <-ticker.C:
+			case <-ctx.Done():
+				err = context.Cause(ctx)
 			}
 			if completeSize > 0 {
 				data := pending[:completeSize]

@@ -51,14 +51,15 @@ func TestHelpAndVersion(t *testing.T) {
 func TestUsageErrors(t *testing.T) {
 	startServer(t, func(http.ResponseWriter, *http.Request) { t.Error("an invalid command sent a request") })
 	for arguments, expected := range map[string]string{
-		"unknown":                             "unexpected argument",
-		"up":                                  "--data-dir",
-		"query --since 1m --start 2027-01-07": "can't be used together",
-		"query --since=-1m":                   "positive",
-		"query --start 1799348400":            "too small",
-		"query --end 2027-01-07T19:00:00":     "with a zone",
-		"query --page-size 10001":             "1 to 10000",
-		"query --order newest":                "--order",
+		"unknown":                                  "unexpected argument",
+		"up":                                       "--data-dir",
+		"query --since 1m --start 2027-01-07":      "can't be used together",
+		"query --since=-1m":                        "positive",
+		"query --start 1799348400":                 "too small",
+		"query --end 2027-01-07T19:00:00":          "with a zone",
+		"query --page-size 10001":                  "1 to 10000",
+		"up --data-dir d --retention 7d --nodes 0": "--nodes is 0",
+		"query --order newest":                     "--order",
 	} {
 		checkResult(t, runCommand(t, "", strings.Fields(arguments)...), exitUsage, "", expected)
 	}

@@ -54,7 +54,7 @@ func (c *exportCommand) Run(ctx context.Context, streams Streams) error {
 	defer cancel()
 	job := export.Job{Client: apiClient, Query: c.Selection.getQuery(), Path: c.Output, Format: c.getFormat(), Arguments: encodeJSON(c.Selection.getAbsoluteQuery())}
 	if job.Query.Limit = client.MaxLimit; c.Selection.Since > 0 {
-		job.Arguments += " since " + time.Duration(c.Selection.Since).String()
+		job.Arguments += " since " + c.Selection.Since.String()
 	}
 	hideProgress := func() {}
 	if isTerminal(streams.Stderr) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -39,7 +40,16 @@ func (f *countFlags) printCount(ctx context.Context, apiClient *client.Client, q
 	}
 	buckets := newTable(selectCells("START", f.By, "COUNT")...)
 	for _, bucket := range count.Buckets {
-		buckets.addRow(selectCells(formatTime(bucket.Start), string(bucket.Value), bucket.Count)...)
+		buckets.addRow(selectCells(formatTime(bucket.Start), formatBucketValue(bucket.Value), bucket.Count)...)
 	}
 	return printer.writeOutput([]byte(buckets.String()))
+}
+
+// formatBucketValue returns the JSON of a value, in which a string has no escapes for HTML.
+func formatBucketValue(encoded json.RawMessage) string {
+	var text *string
+	if json.Unmarshal(encoded, &text) != nil {
+		return string(encoded)
+	}
+	return encodeJSON(text)
 }

@@ -62,12 +62,14 @@ func TestQueryTextEscapesControlCharacters(t *testing.T) {
 	startQueryServer(t, map[string]string{`{"order":"asc","limit":1000}`: `{"rows":[
 {"time":"2027-01-07T19:00:00.1Z","signal":"log","severity":"ERROR","resource":{"service.name":"a\u0007"},"body":"é\n\u001b[2J\u009b\u202e","attributes":{"k\r":"x y","id":9223372036854775807,"list":["<"]}},
 {"time":"2027-01-07T19:00:01Z","signal":"metric","name":"load","value":0.5},
+{"time":"2027-01-07T19:00:01Z","signal":"log","msg":"a\u001b b","code":7},
 {"time":"2027-01-07T19:00:02Z","signal":"span","name":"GET /","duration_ns":1500000,"trace_id":"ab","status":{"code":1}},
 {"time":"2027-01-07T19:00:03Z","signal":"span","name":"pay","status":{"code":2,"message":"no funds\n"}}
 ],"next_cursor":null}`})
 	checkResult(t, runCommand(t, "", "query"), exitSuccess,
 		`2027-01-07T19:00:00.100000000Z ERROR  a\u0007 é\n\u001b[2J\u009b\u202e id=9223372036854775807 k\r="x y" list=["<"]
 2027-01-07T19:00:01.000000000Z METRIC - load value=0.5
+2027-01-07T19:00:01.000000000Z LOG    - .code=7 .msg="a\u001b b"
 2027-01-07T19:00:02.000000000Z SPAN   - GET / duration=1.5ms trace_id=ab
 2027-01-07T19:00:03.000000000Z SPAN   - pay duration=0s status=ERROR status.message="no funds\n"
 `)
@@ -118,6 +120,13 @@ func TestFollowStartsAtTheSnapshotOfItsHistory(t *testing.T) {
 func TestIncompleteCountExitsNonZero(t *testing.T) {
 	startQueryServer(t, map[string]string{`{"order":"asc","limit":1000,"allow_incomplete":true}`: `{"total":5,"incomplete":true,"gaps":[{"source":"part 7"}]}`})
 	checkResult(t, runCommand(t, "", "query", "-c", "--allow-incomplete"), exitIncomplete, "5\n", "part 7")
+}
+
+func TestCountTableShowsValuesAsJSON(t *testing.T) {
+	startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"buckets":[{"value":"\u003c\u001b","count":3},{"value":null,"count":2},{"value":1.0,"count":1}]}`)
+	})
+	checkResult(t, runCommand(t, "", "query", "--by", "a"), exitSuccess, "a          COUNT\n\"<\\u001b\"  3\nnull       2\n1.0        1\n")
 }
 
 func TestConflictingQueryModes(t *testing.T) {

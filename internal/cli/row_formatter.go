@@ -53,6 +53,11 @@ func (f rowFormatter) appendText(dst []byte, row *client.Row) []byte {
 	if row.Body != nil {
 		dst = appendEscaped(append(dst, ' '), formatValue(row.Body))
 	}
+	if row.Name == "" && row.Body == nil { // The message of a row with another schema, such as {"msg": "..."}, is in these keys.
+		for _, name := range slices.Sorted(maps.Keys(row.Extra)) {
+			dst = f.appendField(dst, "."+name, row.Extra[name])
+		}
+	}
 	if row.Value != nil {
 		dst = f.appendField(dst, "value", row.Value)
 	}

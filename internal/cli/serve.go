@@ -25,7 +25,7 @@ type serveCommand struct {
 	FailureDomain    string        `placeholder:"NAME" help:"Name shared by nodes that fail together. Default: the host name."`
 	GroupCount       int           `name:"groups" default:"24" help:"Number of groups; fixed when the cluster is created."`
 	SealInterval     time.Duration `default:"20s" help:"Time for which a journal is active."`
-	Retention        time.Duration `default:"336h" help:"Age at which rows are deleted."`
+	Retention        durationFlag  `default:"14d" help:"Age at which rows are deleted."`
 	JournalRetention time.Duration `default:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       time.Duration `default:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        uint32        `name:"memory-mib" default:"2048" help:"Memory limit of the process, in MiB. Caches and builds get fixed shares of it."`
@@ -60,7 +60,7 @@ func (c *serveCommand) runNode(ctx context.Context, streams Streams, options ...
 		FailureDomain:    c.FailureDomain,
 		GroupCount:       c.GroupCount,
 		SealInterval:     c.SealInterval,
-		Retention:        c.Retention,
+		Retention:        time.Duration(c.Retention),
 		JournalRetention: c.JournalRetention,
 		PinTimeout:       c.PinTimeout,
 		MemoryBytes:      int64(c.MemoryMiB) << 20,

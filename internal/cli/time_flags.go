@@ -47,3 +47,5 @@ func (d *durationFlag) UnmarshalText(text []byte) error {
 	*d = durationFlag(duration)
 	return nil
 }
+
+func (d durationFlag) String() string { return time.Duration(d).String() }

@@ -28,7 +28,7 @@ type upCommand struct {
 	IsInsecure       bool           `name:"insecure" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
 	GroupCount       *int           `name:"groups" placeholder:"24" help:"Number of groups; fixed when the cluster is created."`
 	SealInterval     *time.Duration `placeholder:"20s" help:"Time for which a journal is active."`
-	Retention        *time.Duration `placeholder:"336h" help:"Age at which rows are deleted."`
+	Retention        *durationFlag  `placeholder:"14d" help:"Age at which rows are deleted."`
 	JournalRetention *time.Duration `placeholder:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       *time.Duration `placeholder:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        *uint32        `name:"memory-mib" placeholder:"2048" help:"Memory limit of each node, in MiB."`

@@ -97,6 +97,11 @@ func TestRowsStayExactAndStayText(t *testing.T) {
 	}
 }
 
+func TestRowWithoutABodyShowsItsOtherKeys(t *testing.T) {
+	_, b := openRows(t, formatRow(0, `"msg":"hello","attributes":{"a":1}`))
+	b.waitForTexts("#rows-view .row-summary", "  a=1 .msg=hello")
+}
+
 func TestDetailsBoundALargeRowAndEscapeControls(t *testing.T) {
 	_, b := openRows(t, formatRow(0, `"body":%q,"attributes":{"text":"a\u202eb\u001b"%s}`, strings.Repeat("x", 65_540), strings.Repeat(`,"key":1`, 500)))
 	b.clickElement(".row")

@@ -20,7 +20,9 @@ function getSummary(row) {
 
 function createLine(row, highlightPattern) {
   const summary = formatLine(getSummary(row)), time = formatFullTime(row.time);
-  const attributes = row.fields.filter((field) => field.section === "attributes").map(({ key, json }) => `${key}=${decodeText(json)}`);
+  // Without a summary, the message is in other top-level keys, as in {"msg": "..."}.
+  const attributes = row.fields.filter((field) => field.section === "attributes" || (!summary && field.name?.startsWith(".")))
+    .map(({ section, key, name, json }) => `${section ? key : name}=${decodeText(json)}`);
   return createElement(`div.row.level-${row.level}`, {},
     createElement("time", { title: time }, time.slice(5, 23)),
     createElement("span.row-level", {}, formatLine(row.getText("severity") || row.getText("signal"))),
