@@ -172,7 +172,10 @@ func (m *Member) sendHeartbeats(ctx context.Context) {
 		if err == nil {
 			m.client.voters.Store(&reply.Voters)
 			// A generation that the previous reply named is overdue: the relay is stalled.
-			_, err = m.CatchUp(callCtx, leaderGeneration)
+			// A node that has just started is still receiving its first snapshot, which must not come from the leader.
+			if m.Current().Number > 0 {
+				_, err = m.CatchUp(callCtx, leaderGeneration)
+			}
 			leaderGeneration = reply.Generation
 		}
 		cancel()

@@ -135,9 +135,8 @@ func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads 
 			break
 		}
 		nodes := s.completePlacement([]row.NodeID{sequencer}, getCost)
-		// The first follower serves the queries. The followers take turns, so that each caches half of the journals.
-		if last := len(nodes) - 1; last > 1 && index < len(previous) && slices.Index(previous[index], nodes[1]) == 1 &&
-			s.getPenalty(s.generation.GetNode(nodes[last])) == healthy {
+		// The first follower serves the queries, of the previous journal too, so two followers take turns.
+		if last := len(nodes) - 1; last > 1 && loads.reads[nodes[last]] < loads.reads[nodes[1]] && s.areHealthy(nodes[last:]) {
 			nodes[1], nodes[last] = nodes[last], nodes[1]
 		}
 		loads.addShard(nodes, index, shardCount, rowRate, 1)

@@ -12,12 +12,14 @@ const idleShardLoad = 20
 type shardLoads struct {
 	nodes   map[row.NodeID]float64
 	domains map[row.NodeID]*domainLoad
+	// reads counts only the shards of which a node is the first follower. A closed one still counts half.
+	reads map[row.NodeID]float64
 }
 
 type domainLoad struct{ total, nodeCount float64 }
 
 func newShardLoads(generation *catalog.Generation) *shardLoads {
-	loads := &shardLoads{map[row.NodeID]float64{}, make(map[row.NodeID]*domainLoad, len(generation.Nodes))}
+	loads := &shardLoads{map[row.NodeID]float64{}, make(map[row.NodeID]*domainLoad, len(generation.Nodes)), map[row.NodeID]float64{}}
 	byName := map[string]*domainLoad{}
 	for _, node := range generation.Nodes {
 		if byName[node.FailureDomain] == nil {
@@ -45,6 +47,7 @@ func (l *shardLoads) addShard(nodes []row.NodeID, index, shardCount int, rowRate
 	if primaryCount := max(1, shardCount-1); index < primaryCount {
 		load += rowRate / float64(primaryCount)
 	}
+	l.reads[nodes[min(1, len(nodes)-1)]] += max(sign, -0.5) * load
 	for _, id := range nodes {
 		l.nodes[id] += sign * load
 		l.domains[id].total += sign * load

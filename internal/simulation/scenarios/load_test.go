@@ -60,7 +60,7 @@ func TestShardCountFollowsBurst(t *testing.T) {
 func TestPartsMoveToAnEmptyNode(t *testing.T) {
 	options := newOptions(6)
 	options.Config.SealInterval = 20 * time.Millisecond // Nodes must then differ by 1 MiB.
-	options.Config.GroupCount = 24 // With one part in each group, no compaction writes to the empty node.
+	options.Config.GroupCount = 24                      // With one part in each group, no compaction writes to the empty node.
 	runScenario(t, options, func(h *harness) {
 		const emptyNode, rowCount = 6, 24
 		h.runAdminCommand(client.AdminDrain, client.AdminRequest{Node: emptyNode})
