@@ -52,7 +52,7 @@ func ReadClusterFile(dataDirectory string) ([]NodeInfo, error) {
 
 // lockDirectory creates directory and locks it until the returned file is closed or this process exits.
 func lockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if _, err := vfs.NewOS(directory); err != nil { // Unlike os.MkdirAll, it syncs the new entries.
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o644)

@@ -2,14 +2,17 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"strings"
 	"time"
 
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs"
@@ -29,10 +32,17 @@ type identity struct {
 	NodeID    row.NodeID `json:"node_id"`
 }
 
+const checksumKey = `,"crc32":`
+
 // encode returns one line of JSON that ends with a checksum of the fields.
 func (i identity) encode() []byte {
 	fields, _ := json.Marshal(i) // Numbers and strings always encode.
-	return fmt.Appendf(nil, "%s,\"crc32\":%d}\n", fields[:len(fields)-1], crc32.ChecksumIEEE(fields))
+	return addChecksum(string(fields[:len(fields)-1]))
+}
+
+// addChecksum completes a JSON object that lacks its closing brace.
+func addChecksum(fields string) []byte {
+	return fmt.Appendf(nil, "%s%s%d}\n", fields, checksumKey, crc32.ChecksumIEEE([]byte(fields+"}")))
 }
 
 var errDamagedIdentity = errors.New(identityFile + " does not match its checksum")
@@ -40,15 +50,18 @@ var errDamagedIdentity = errors.New(identityFile + " does not match its checksum
 // readIdentity returns the zero identity for a new data directory, and with any error.
 func readIdentity(files vfs.FS) (stored identity, err error) {
 	content, err := vfs.ReadFile(files, identityFile)
-	switch {
+	// The checksum covers the stored bytes, because another version can have other fields.
+	switch fields, _, _ := strings.Cut(string(content), checksumKey); {
 	case errors.Is(err, fs.ErrNotExist):
 		return identity{}, nil
 	case err != nil:
 		return identity{}, fmt.Errorf("read %s: %w", identityFile, err)
-	case json.Unmarshal(content, &stored) != nil || !bytes.Equal(content, stored.encode()):
+	case !bytes.Equal(content, addChecksum(fields)):
 		return identity{}, errDamagedIdentity
-	case stored.Version != identityVersion:
-		return identity{}, fmt.Errorf("format version of %s is %d, expected %d", identityFile, stored.Version, identityVersion)
+	}
+	err = json.Unmarshal(content, &stored)
+	if err := cmp.Or(failure.CheckVersion(identityFile, stored.Version, identityVersion), err); err != nil {
+		return identity{}, err
 	}
 	return stored, nil
 }

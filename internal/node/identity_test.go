@@ -3,10 +3,12 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/vfs"
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
@@ -47,6 +49,21 @@ func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 		}
 		if serveAlone(ctx, files, nil) == nil {
 			t.Error("the node started in the directory of another cluster")
+		}
+	})
+}
+
+func TestDirectoryOfAnotherVersionIsRefusedAndKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		files := memfs.New()
+		if err := vfs.WriteFileAtomically(files, identityFile, addChecksum(`{"version":2,"node_id":"a","zone":"b"`)); err != nil {
+			t.Fatal(err)
+		}
+		err := serveAlone(ctx, files, nil)
+		if names, _ := files.List("."); !errors.Is(err, failure.ErrUnknownVersion) || len(names) != 1 {
+			t.Errorf("error is %v and the files are %v, expected an unknown version and no new file", err, names)
 		}
 	})
 }

@@ -52,6 +52,13 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 		return err
 	}
 	n := &node{Config: config, Environment: environment, registry: prometheus.NewRegistry()}
+	// A directory of another format version is refused before the catalog voter writes to it.
+	stored, err := readIdentity(n.FS)
+	if errors.Is(err, errDamagedIdentity) {
+		n.Logger.Error("the owner of the data directory is unknown; this node claims it", "error", err)
+	} else if err != nil {
+		return err
+	}
 	if n.Secrets != nil {
 		n.PeerNetwork = rpc.TLS{Config: n.Secrets.NewPeerConfig(n.Logger), Network: n.PeerNetwork}
 		n.registerExpiryMetric()
@@ -81,7 +88,7 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 	}
 	defer func() { err = errors.Join(err, n.member.Close()) }()
 	admin.Register(frontend.mux, n.member)
-	self, err := n.join(ctx)
+	self, err := n.join(ctx, stored)
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -91,13 +98,7 @@ func Serve(ctx context.Context, config Config, environment Environment) (err err
 }
 
 // join obtains an incarnation, after checking that the data directory belongs to this node of this cluster.
-func (n *node) join(ctx context.Context) (self catalog.Replica, err error) {
-	stored, err := readIdentity(n.FS)
-	if errors.Is(err, errDamagedIdentity) {
-		n.Logger.Error("the owner of the data directory is unknown; this node claims it", "error", err)
-	} else if err != nil {
-		return self, err
-	}
+func (n *node) join(ctx context.Context, stored identity) (self catalog.Replica, err error) {
 	if n.ID != 0 && stored.NodeID != 0 && n.ID != stored.NodeID {
 		return self, fmt.Errorf("data directory belongs to node %d, but node-id is %d", stored.NodeID, n.ID)
 	}
