@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -14,7 +15,8 @@ import (
 const (
 	// MaxPageParts bounds the parts of one page, and so its size.
 	MaxPageParts = 4096
-	// pageHeader is the magic and the format version.
+	pageVersion  = 1
+	// pageHeader is the magic and pageVersion.
 	pageHeader = "TWCP\x01\x00\x00\x00"
 )
 
@@ -68,8 +70,14 @@ type PageRecords []byte
 // OpenPage returns the records of a page, or a Corrupt error if content does not have the hash in info.
 func OpenPage(content []byte, info PartInfo) (PageRecords, error) {
 	records, hasHeader := bytes.CutPrefix(content, []byte(pageHeader))
-	if hash := xxh3.Hash(content); hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%recordSize != 0 {
-		return nil, failure.Errorf(failure.Corrupt, "page has %d bytes with hash %016x, expected %d bytes of version 1 with hash %016x",
+	hash := xxh3.Hash(content)
+	if hash == info.ContentHash && len(content) >= len(pageHeader) {
+		if err := failure.CheckVersion("page", binary.LittleEndian.Uint32(content[4:]), pageVersion); err != nil {
+			return nil, err
+		}
+	}
+	if hash != info.ContentHash || !hasHeader || len(records) == 0 || len(records)%recordSize != 0 {
+		return nil, failure.Errorf(failure.Corrupt, "page has %d bytes with hash %016x, expected %d bytes with hash %016x",
 			len(content), hash, info.FileSize, info.ContentHash)
 	}
 	return records, nil

@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
@@ -50,6 +52,13 @@ func TestDecodePageReturnsThePartsOrCorrupt(t *testing.T) {
 	}
 	info.Summary.MaxTime--
 	expectCorrupt(content, info)
+}
+
+func TestPageOfAnotherVersionIsNotCorrupt(t *testing.T) {
+	content := []byte("TWCP\x02\x00\x00\x00other records")
+	if _, err := DecodePage(content, PartInfo{ContentHash: xxh3.Hash(content)}); !errors.Is(err, failure.ErrUnknownVersion) {
+		t.Errorf("error is %v, expected an unknown version", err)
+	}
 }
 
 func TestPartListRoundTripsPartsAndPages(t *testing.T) {

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/rpc"
 )
 
@@ -24,8 +26,8 @@ func encodeVersioned[T any](content T) []byte {
 func decodeVersioned[T any](encoded []byte) (T, error) {
 	var envelope versioned[T]
 	err := rpc.Unmarshal(encoded, &envelope)
-	if err == nil && envelope.Version != catalog.FormatVersion {
-		err = fmt.Errorf("catalog format version %d is not supported; expected %d", envelope.Version, catalog.FormatVersion)
+	if err == nil || envelope.Version != 0 { // The content of another version can fail to decode.
+		err = cmp.Or(failure.CheckVersion("catalog", envelope.Version, catalog.FormatVersion), err)
 	}
 	return envelope.Content, err
 }

@@ -50,7 +50,7 @@ func (s *Store) VerifyNode(ctx context.Context, node *catalog.Node) (*ScrubResul
 func (s *Store) scrubContinuously(ctx context.Context) {
 	for schedule.Sleep(ctx, scrubInterval) {
 		if _, err := s.scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
-			s.Logger.Warn("scrub skipped the parts of an unreadable page", "error", err)
+			s.Logger.Warn("scrub skipped some parts", "error", err)
 		}
 	}
 }
@@ -90,7 +90,9 @@ func (s *Store) scrub(ctx context.Context, bytesPerSecond int64) (*ScrubResult, 
 		result.CheckedBytes += byteCount
 	}
 	for held := range assigned.getCopies(roleMember) {
-		if err := s.checkPart(held.getPart()); err != nil {
+		if err := s.checkPart(held.getPart()); errors.Is(err, failure.ErrUnknownVersion) {
+			unchecked = cmp.Or(unchecked, err)
+		} else if err != nil {
 			current, findErr := s.FindPart(ctx, s.Catalog.Current(), held.group, held.id)
 			if unchecked = cmp.Or(unchecked, findErr); current != nil {
 				s.ReportError(held.id, failure.Errorf(failure.Corrupt, "scrub: %w", err))
