@@ -2,7 +2,6 @@ package journal
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -32,8 +31,6 @@ const (
 	maxFilledWriteSize = 64 << 10
 	maxFillSize        = 256 << 10
 )
-
-var errUnsupportedVersion = errors.New("unsupported format version")
 
 // fileID orders the log files of a disk. It holds the incarnation that wrote the file, and a counter.
 type fileID uint64
@@ -134,8 +131,8 @@ func (f *logFile) decodeHeader(content []byte) (hasHeader bool, err error) {
 		if string(slot[:4]) != fileMagic || order.Uint32(slot[28:]) != computeChecksum(slot[:28]) {
 			continue
 		}
-		if version := order.Uint32(slot[4:]); version != formatVersion {
-			return false, fmt.Errorf("%w %d", errUnsupportedVersion, version)
+		if err := failure.CheckVersion("header", order.Uint32(slot[4:]), formatVersion); err != nil {
+			return false, err
 		}
 		if checkpoint := int64(order.Uint64(slot[16:])); fileID(order.Uint64(slot[8:])) == f.id && checkpoint >= f.checkpoint {
 			hasHeader, f.checkpoint, f.salt, f.nextSlot = true, checkpoint, order.Uint32(slot[24:]), 1-slotIndex

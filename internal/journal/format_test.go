@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/vfs"
 	"github.com/tovana/tollway/internal/vfs/memfs"
@@ -116,12 +117,23 @@ func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
 	}
 }
 
-func TestNewerVersionIsRefused(t *testing.T) {
-	content := encodeTestFile()
-	content[4]++
-	binary.LittleEndian.PutUint32(content[slotSize-4:], computeChecksum(content[:slotSize-4]))
-	if _, err := Open(Config{FS: storeTestFile(t, testFile, content)}); !errors.Is(err, errUnsupportedVersion) {
-		t.Errorf("Open returned %v, expected an unsupported version", err)
+func TestNewerVersionIsRefusedAndKept(t *testing.T) {
+	log, list, stored := encodeTestFile(), shardList{first: 1}.encode(), manifest{first: 1, last: 1}.encode()
+	log[4]++
+	binary.LittleEndian.PutUint32(log[slotSize-4:], computeChecksum(log[:slotSize-4]))
+	list[4]++
+	binary.LittleEndian.PutUint32(list[8:], computeListChecksum(list))
+	stored[4]++
+	binary.LittleEndian.PutUint32(stored[len(stored)/2-4:], computeChecksum(stored[:len(stored)/2-4]))
+	for name, content := range map[string][]byte{testFile.formatName(): log, shardListName: list, manifestName: stored} {
+		fileSystem := storeTestFile(t, testFile, encodeTestFile())
+		if err := vfs.WriteFileAtomically(fileSystem, name, content); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Open(Config{FS: fileSystem})
+		if actual, _ := vfs.ReadFile(fileSystem, name); !errors.Is(err, failure.ErrUnknownVersion) || !bytes.Equal(actual, content) {
+			t.Errorf("Open returned %v and left %x in %s, expected an unknown version and %x", err, actual, name, content)
+		}
 	}
 }
 
@@ -156,7 +168,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	stored := manifest{first: 1, last: 3, files: []fileID{5, 500}}.encode()
 	f.Add(stored[:len(stored)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decodeShardList(data)
+		_, _, _ = decodeShardList(data)
 		_ = new(lengthMessage).UnmarshalBinary(data)
 		if decoded, err := decodeManifest(data); err == nil {
 			encoded := decoded.encode()

@@ -3,11 +3,11 @@ package journal
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/vfs"
 )
@@ -55,8 +55,8 @@ func decodeManifest(data []byte) (manifest, error) {
 	if end < 8 || string(data[:4]) != manifestMagic || binary.LittleEndian.Uint32(data[end:]) != computeChecksum(data[:end]) {
 		return lostManifest, nil
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return manifest{}, fmt.Errorf("%s has %w %d", manifestName, errUnsupportedVersion, version)
+	if err := failure.CheckVersion(manifestName, binary.LittleEndian.Uint32(data[4:]), formatVersion); err != nil {
+		return manifest{}, err
 	}
 	reader := row.Reader{Rest: data[8:end]}
 	m := manifest{

@@ -3,10 +3,12 @@ package journal
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/vfs"
 )
@@ -25,28 +27,36 @@ type shardList struct {
 }
 
 // readShardList returns an empty list that starts at incarnation, if the file is absent or damaged.
-func readShardList(fileSystem vfs.FS, incarnation catalog.Incarnation) shardList {
+func readShardList(fileSystem vfs.FS, incarnation catalog.Incarnation) (shardList, error) {
 	data, _ := vfs.ReadFile(fileSystem, shardListName) // No data is a damaged list.
-	if list, ok := decodeShardList(data); ok && list.first <= incarnation {
-		return list
+	list, ok, err := decodeShardList(data)
+	if !ok || list.first > incarnation {
+		list = shardList{first: incarnation}
 	}
-	return shardList{first: incarnation}
+	return list, err
 }
 
-func decodeShardList(data []byte) (list shardList, ok bool) {
+func computeListChecksum(data []byte) uint32 {
+	return crc32.Update(computeChecksum(data[:8]), castagnoliTable, data[12:])
+}
+
+func decodeShardList(data []byte) (list shardList, ok bool, err error) {
 	order := binary.LittleEndian
-	if len(data) < shardListHeaderSize || string(data[:4]) != shardListMagic || order.Uint32(data[4:]) != formatVersion {
-		return list, false
+	if len(data) < shardListHeaderSize || string(data[:4]) != shardListMagic {
+		return list, false, nil
 	}
 	end := shardListHeaderSize + int64(order.Uint32(data[12:]))
-	if end > int64(len(data)) || order.Uint32(data[8:]) != computeChecksum(data[12:end]) {
-		return list, false
+	if end > int64(len(data)) || order.Uint32(data[8:]) != computeListChecksum(data[:end]) {
+		return list, false, nil
+	}
+	if err := failure.CheckVersion(shardListName, order.Uint32(data[4:]), formatVersion); err != nil {
+		return list, false, err
 	}
 	reader := row.Reader{Rest: data[shardListHeaderSize:end]}
 	for list.first = catalog.Incarnation(reader.ReadUvarint()); len(reader.Rest) > 0; {
 		list.shards = append(list.shards, row.ShardID(reader.ReadUvarint()))
 	}
-	return list, !reader.Failed
+	return list, !reader.Failed, nil
 }
 
 func (l shardList) encode() []byte {
@@ -57,7 +67,7 @@ func (l shardList) encode() []byte {
 		data = binary.AppendUvarint(data, uint64(id))
 	}
 	order.PutUint32(data[12:], uint32(len(data)-shardListHeaderSize))
-	order.PutUint32(data[8:], computeChecksum(data[12:]))
+	order.PutUint32(data[8:], computeListChecksum(data))
 	return data
 }
 

@@ -90,12 +90,16 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open journals: %w", err)
 	}
+	listed, err := readShardList(config.FS, config.Self.Incarnation)
+	if err != nil {
+		return nil, fmt.Errorf("open journals: %w", err)
+	}
 	metrics := promauto.With(config.Registerer)
 	s := &Store{
 		Config: config,
 		client: NewClient(config.Endpoint, config.Catalog),
 		log: sharedLog{
-			initialShardList: readShardList(config.FS, config.Self.Incarnation),
+			initialShardList: listed,
 			filesLock:        newIOLock(), manifest: stored.advanceTo(config.Self.Incarnation, startCount),
 			oldFiles: slices.Compact(slices.Sorted(slices.Values(append(files, stored.files...)))),
 		},
@@ -123,7 +127,7 @@ func Open(config Config) (*Store, error) {
 		s.markFailing()
 	}
 	s.log.needsRecovery.Store(true)
-	if err := s.log.recoverFiles(s.ctx); errors.Is(err, errUnsupportedVersion) {
+	if err := s.log.recoverFiles(s.ctx); errors.Is(err, failure.ErrUnknownVersion) {
 		return nil, errors.Join(err, s.Close())
 	} else if err != nil {
 		s.Logger.Warn("journal recovery is deferred until a shard is used", "error", err)
