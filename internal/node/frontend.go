@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 
+	"github.com/tovana/tollway/internal/api/httpbody"
 	"github.com/tovana/tollway/internal/api/loki"
 	"github.com/tovana/tollway/internal/api/native"
 	"github.com/tovana/tollway/internal/api/otlp"
@@ -84,6 +85,7 @@ func (n *node) startFrontend() (*frontend, error) {
 	f.httpServer = &http.Server{
 		Handler:           n.instrumentHTTP(access.protectHTTP(f.mux)),
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: bodyTimeout, WriteTimeout: responseTimeout, IdleTimeout: idleTimeout,
+		BaseContext: func(net.Listener) context.Context { return httpbody.WithBudget(context.Background()) },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			limitUnsentBytes(connection)
 			return ctx

@@ -3,12 +3,15 @@ package httpbody
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -91,4 +94,29 @@ func TestReadFailures(t *testing.T) {
 			t.Errorf("%s: error is %v, expected %s with %q", name, err, test.code, test.expected)
 		}
 	}
+}
+
+func TestLargeDecompressedBodiesShareABudget(t *testing.T) {
+	small, large := compress(t, "gzip", []byte("row")), compress(t, "gzip", make([]byte, MaxSize))
+	synctest.Test(t, func(t *testing.T) {
+		server := WithBudget(t.Context())
+		expectRead := func(body []byte, expected failure.Code) (release func()) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(server, time.Second)
+			defer cancel()
+			_, release, err := Read(newRequest("gzip", bytes.NewReader(body)).WithContext(ctx))
+			if failure.GetCode(err) != expected {
+				t.Fatalf("error is %v, expected the code %q", err, expected)
+			}
+			return release
+		}
+		expectRead(large[:len(large)/2], failure.InvalidRequest) // A failure returns its share.
+		expectRead(large, "")
+		expectRead(large, "")
+		release := expectRead(large, "")
+		expectRead(large, failure.Unavailable)
+		expectRead(small, "")
+		release()
+		expectRead(large, "")
+	})
 }
