@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 )
@@ -104,6 +105,9 @@ func dispatch[R response](
 			startAttempts(ended.sources)
 			continue
 		}
+		if ended.err != nil && failure.GetCode(ended.err) == failure.Overloaded {
+			return nil, ended.err // The other replicas have no index of the journals.
+		}
 		served, failed := make([]*source, len(ended.sources)), []*source(nil)
 		for index, attempted := range ended.sources {
 			state := states[attempted]
@@ -180,7 +184,7 @@ func runAttempt[R response](
 	})
 	defer timer.Stop()
 	received, err := call(ctx, address, started.sources)
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && failure.GetCode(err) != failure.Overloaded {
 		x.unresponsive.Store(started.node, time.Now())
 	}
 	report(outcome[R]{attempt: started, response: received, err: err})

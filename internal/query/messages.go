@@ -46,6 +46,8 @@ type scanRequest struct {
 	Descending bool
 	Limit      int
 	Budget     time.Duration
+	// IsRefusable is set in the first round of a new query.
+	IsRefusable bool
 	// IsLookup asks for scanResponse.Rows.
 	IsLookup bool
 }

@@ -113,9 +113,10 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 		// that is too few, the next round asks for all.
 		missingCount = min(missingCount, 2*missingCount/countParallelShards(planned.sources)+1)
 	}
+	isRefusable := x.isFirstPage() && *stats == segment.Stats{}
 	replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
 		return scanMethod.Call(ctx, x.Endpoint, address, &scanRequest{
-			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget), x.isLookup,
+			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget), isRefusable, x.isLookup,
 		})
 	})
 	if err != nil {

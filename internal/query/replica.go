@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/bufferpool"
+	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
@@ -116,6 +117,9 @@ func (s *session) readAll(ctx context.Context, read func(sources []segment.Sourc
 }
 
 func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
+	if request.IsRefusable && r.store.Pool.IsCongested() {
+		return nil, failure.Errorf(failure.Overloaded, "node %d, which serves the query's groups, has too many scans waiting", r.store.Self.Node)
+	}
 	selected, deadline := &request.Selection, time.Now().Add(request.Budget)
 	expression, err := r.filters.parse(selected.Filter)
 	if err != nil {

@@ -28,6 +28,8 @@ const (
 	maxRuntimeDelay = 200 * time.Millisecond
 	// overloadLag is how far past its deadline the first waiting task is in an overloaded pool.
 	overloadLag = 20 * time.Millisecond
+	// maxWaitingPerSlot is the queue length above which a pool is congested.
+	maxWaitingPerSlot = 32
 	// longRuntime is the run time after which a query is a long scan, and starvedRuntime that after which it can be starved.
 	longRuntime    = 2 * time.Millisecond
 	starvedRuntime = 20 * time.Millisecond
@@ -37,8 +39,8 @@ const (
 // processor more than the pool has slots, so an append never queues behind a scan. Other processes have their own
 // pools, so long scans also pause while the machine is contended.
 type Pool struct {
-	mutex     sync.Mutex
-	freeSlots int
+	mutex                sync.Mutex
+	slotCount, freeSlots int
 	// waiting is sorted by deadline.
 	waiting []*Task
 	// lastClass is the class of the task that was granted a slot last.
@@ -63,7 +65,16 @@ type Task struct {
 }
 
 // NewPool returns a pool with slotCount slots.
-func NewPool(slotCount int) *Pool { return &Pool{freeSlots: slotCount, yieldThread: yieldThread} }
+func NewPool(slotCount int) *Pool {
+	return &Pool{slotCount: slotCount, freeSlots: slotCount, yieldThread: yieldThread}
+}
+
+// IsCongested reports whether so many tasks wait that a further query would only delay the others.
+func (p *Pool) IsCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.waiting) > maxWaitingPerSlot*p.slotCount
+}
 
 // Start waits for a slot. The caller must call Finish unless the error is non-nil.
 func (p *Pool) Start(ctx context.Context, class Class) (*Task, error) {
