@@ -220,6 +220,9 @@ func findFirst[T any](items []*T, isMatch func(*T) bool) *T {
 	return nil
 }
 
+// GetReader returns the node that queries ask first: a follower if there is one, which spares the sequencer.
+func (s *Shard) GetReader() row.NodeID { return s.Replicas[min(1, len(s.Replicas)-1)].Node }
+
 // GetNodes returns the nodes of the shard's replicas, the sequencer first.
 func (s *Shard) GetNodes() []row.NodeID {
 	nodes := make([]row.NodeID, len(s.Replicas))

@@ -35,6 +35,16 @@ type buildPlanner struct {
 // planBuilds aborts builds whose node is gone, and starts the publications and compactions that are due.
 func (s *scheduler) planBuilds() []catalog.Edit {
 	p := &buildPlanner{scheduler: s, sliceCounts: map[row.NodeID]int{}}
+	// A build ends with its slowest slice, so the nodes that serve the queries of a busy group count as building.
+	for _, group := range s.generation.Groups {
+		for _, journal := range group.Journals {
+			if len(journal.Shards) > 2 {
+				for _, shard := range journal.Shards {
+					p.sliceCounts[shard.GetReader()]++
+				}
+			}
+		}
+	}
 	for _, build := range s.generation.Builds {
 		isStalled := s.getAge(buildRunning(build.ID)) > buildTimeout
 		for _, slice := range build.Slices {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
@@ -153,7 +152,7 @@ func (c *indexCache) warmIndexes(ctx context.Context) (hasDemand bool) {
 	if hasDemand = len(c.demands) > 0; time.Since(c.overBudgetAt) > demandTimeout {
 		for shard := range c.store.Catalog.Current().Shards() {
 			// A sealed shard will soon be published, so its index is completed but not started.
-			if demand := c.demands[shard.Group]; demand != nil && c.isFirstFollower(shard) && (shard.Seal == nil || c.entries[shard.ID].index != nil) {
+			if demand := c.demands[shard.Group]; demand != nil && shard.GetReader() == c.store.Self.Node && (shard.Seal == nil || c.entries[shard.ID].index != nil) {
 				jobs = append(jobs, job{shard.ID, slices.Collect(maps.Keys(demand.fields))})
 			}
 		}
@@ -165,10 +164,6 @@ func (c *indexCache) warmIndexes(ctx context.Context) (hasDemand bool) {
 		}
 	}
 	return hasDemand
-}
-
-func (c *indexCache) isFirstFollower(shard *catalog.Shard) bool {
-	return shard.Replicas[min(1, len(shard.Replicas)-1)].Node == c.store.Self.Node
 }
 
 func (c *indexCache) warmIndex(ctx context.Context, shard row.ShardID, fields []filter.Field) error {

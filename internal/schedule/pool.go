@@ -155,6 +155,9 @@ func (t *Task) enqueue() {
 	delay := time.Duration(t.class)
 	if t.class != Build {
 		delay += min(t.runtime*delayPerRuntime, maxRuntimeDelay)
+	} else {
+		// A build delays pages less where they have other slots, and a late publication makes every query slower.
+		delay /= time.Duration(t.pool.slotCount * t.pool.slotCount)
 	}
 	t.deadline = time.Now().Add(delay)
 	pool := t.pool
