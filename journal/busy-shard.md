@@ -30,6 +30,15 @@ page after every eight batches. Three simultaneous pairs of runs on a saturated 
 | Allocated, warming included, GB | 4.0 | 1.25 |
 | Time, s | 8.2–9.9 | 4.7–5.1 |
 
+End to end: three nodes on eight cores, 66 s of `tollway bench --single-group --rows-per-second 55000 --queries-per-second 60`.
+Each line is a simultaneous pair on a machine shared with other work. No answer was wrong.
+
+| Load average, 32 cores | First page p99, ms | Continuation p99, ms | First pages refused, of 3,541 |
+| --- | --- | --- | --- |
+| 40 | 1,526 → 245 | 850 → 117 | 128 → 1 |
+| about 67 | 2,139 → 1,620 | 753 → 656 | 180 → 88 |
+| about 120; the new cluster got 62% of the old one's CPU time | 2,199 → **3,907** | 1,132 → **2,987** | 402 → **2,281** |
+
 Those four changes went in together and **were not timed alone**. Remembered results gain only where filters repeat, as they do
 for pages, dashboards and an incident's responders; the benchmark has seven. The columns alone, as the best warm page in two runs:
 
