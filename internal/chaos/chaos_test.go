@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 func runChaos(t *testing.T, arguments ...string) (exitCode int, stdout []byte, stderr string) {
+	t.Setenv("TOLLWAY_CA_FILE", "absent.crt") // A setting for the user's own cluster must have no effect.
 	var output, messages bytes.Buffer
 	exitCode = cli.Run(t.Context(), append([]string{"chaos"}, arguments...), cli.Streams{Stdout: &output, Stderr: &messages})
 	return exitCode, output.Bytes(), messages.String()

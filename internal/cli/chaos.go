@@ -6,6 +6,7 @@ import (
 
 	"github.com/tovana/tollway/internal/chaos"
 	"github.com/tovana/tollway/internal/chaos/inject"
+	"github.com/tovana/tollway/internal/clientenv"
 )
 
 type chaosCommand struct {
@@ -13,6 +14,7 @@ type chaosCommand struct {
 }
 
 func (c *chaosCommand) Run(ctx context.Context, streams Streams) error {
+	clientenv.UnsetVariables() // The checks run commands, and the temporary cluster has no TLS.
 	ctx, stop := cancelOnSignal(ctx)
 	defer stop()
 	return chaos.Run(ctx, c.Options, streams.Stdout)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/clientenv"
 	"github.com/tovana/tollway/internal/fleet"
 )
 
@@ -16,6 +17,7 @@ import (
 var executable string
 
 func TestMain(m *testing.M) {
+	clientenv.UnsetVariables()
 	if err := buildAndRun(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

@@ -1,0 +1,12 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/tovana/tollway/internal/clientenv"
+)
+
+func TestMain(m *testing.M) {
+	clientenv.UnsetVariables()
+	m.Run()
+}
