@@ -106,7 +106,10 @@ command under Problem, with 100 rows and the default intervals, for 7 s.
 The slack gains 24% and 16%, and the median latency stayed within 0.2 ms. Its cost is that any timer, and the hand-over of a
 processor whose thread is in a sync, can be 1 ms late. Raw calls add only 2% to it, and were dropped. Without the spare
 processor no thread is woken to spin, which would gain another 18% in a fleet. It stays, because the runtime polls the
-network only every 10 ms while a scan has the only processor.
+network only every 10 ms while a scan has the only processor. [Isolation](intake-isolation.md) later needed a second one.
+
+With both changes, `scripts/compare.sh --batch-rows 100 --rows 5000000` gave 107k, 107k and 122k rows per CPU-second, which is
+1.83, 1.51 and 1.79 times the peer's. The target of 2 is still missed.
 
 At 100 rows the profile with builds is then: build and verification 26%, syncs and file writes 14%, the scheduler 13%,
 sockets 12%, decoding 6% and S2 3%.

@@ -60,6 +60,17 @@ The likely reason is that pages are merged and sent outside the pool. They occup
 only when a processor has nothing to run. A second one gives the append a thread, and the short slice lets that thread preempt
 code that never yields. It needs no privilege.
 
+The pair has a cost. With 12 nodes on 6 cores and no queries, CPU per row rose from 16.2, 14.7 and 14.7 µs to 19.0, 17.6 and
+15.7 µs, while append p99 fell from 10 or 11 ms to 8.6 ms. That is over half of what the timer slack gained.
+
+The result, from `scripts/isolation.sh --duration 55s` with both sizes side by side. No append failed, 86 to 90% of the scans
+were refused, and the largest resident size was 963 of 1,024 MiB.
+
+| Cores per node | Quiet p99, ms | Flooded p99, ms |
+| --- | --- | --- |
+| 1 | 23.6, 6.2, 6.6 | 31.8, 11.0, 9.1 |
+| 2 | 13.7, 6.2, 5.2 | 16.1, 7.5, 8.8 |
+
 ## A low-priority child process
 
 [`alternatives/child-process.sh`](alternatives/child-process.sh) is its best case: on each core, one process takes the appends
