@@ -1,25 +1,31 @@
 # One group at its full rate
 
-**Not solved.** The busiest group takes 900,000 rows/s and 667 queries/s. Thirty 8-core VMs ran one node each with
-`--memory-mib 16384`, and six more ran `tollway bench --single-group --rows-per-second 900000 --queries-per-second 667
---duration 60s` as workers. The network was a user-space tunnel with a round trip of 3 ms or more. One run.
+**Not met.** The target is 900,000 rows/s and 667 queries/s in one group, inside the latency limits. Thirty 8-core VMs ran one
+node each with `--memory-mib 16384`, and workers on further VMs ran `tollway bench --single-group --rows-per-second 900000
+--queries-per-second 667` for 60 to 100 s. The network was a user-space tunnel. Each row is one run, on top of the rows above.
+No run had a wrong answer or a failed append.
 
-| | |
+| Change | Append p50, p99 | First page p50, p99 | Continuation p50, p99 | First pages refused or failed |
+| --- | --- | --- | --- | --- |
+| One builder per window | 29 ms, 162 ms | 25 s | 12 s | 82% |
+| Builds in slices, late runs, the changes in [overload.md](overload.md) | 19 ms, 836 ms | 4.7 s, 80 s | 3.1 s, 19 s | 56% |
+| Balanced followers, [cache tiers](busy-shard.md), and no pauses of scans (not kept) | 19 ms, 1.0 s | 3.8 s, 40 s | 2.1 s, 14 s | 43% |
+| Pauses again; a congested replica refuses new queries | 21 ms, 388 ms | 441 ms, 3.3 s | 292 ms, 2.3 s | 46% |
+| Builds get a slot sooner, and avoid the nodes that serve queries | 17 ms, 1.0 s | 354 ms, 2.4 s | 233 ms, 1.8 s | 38% |
+
+- With one builder, 22 GB of journals waited after 70 s. A window is now split into slices of 256 MiB, each with its own builder
+  and copyset. The catalog collects the slices, so no builder coordinates the others.
+- Goroutine dumps showed 2,000 waiting tasks on three nodes and none on most others. Coordinators admitted 1,920 queries at once,
+  and all of them queued at the slowest follower. Refusing there cut the wait tenfold at the same throughput.
+- A build got 1 ms in 60 of a pool whose queue never emptied. The first window was published after 60 to 80 s, and now after 40 to 50 s.
+- The group serves about 410 new queries a second, at 40% idle cores. Every query visits all 15 shards, so the busiest follower
+  sets the limit. Scans are 54% of the CPU time, spread over predicates, filters and the set-up of each run.
+- Append p99 varies from 0.4 to 1.0 s with the change unrelated. Pages and appends share each VM's tunnel; the cause was not isolated.
+
+## Considered, not built
+
+| Option | Why not |
 | --- | --- |
-| Intake | 897,697 rows/s, none failed; p50 29 ms, p99 162 ms |
-| First pages | 76% refused, 6% timed out; p50 25 s |
-| Continuations | 14% timed out; p50 12 s |
-| Server CPU | About 90 of 240 cores |
-| Wrong answers | None in 150,967 pages |
-
-No profile was taken. What the figures and the code suggest:
-
-- A window holds 18 million rows and is built by one node. After 70 s there were 22 GB of journals and 0.6 GB of Segments,
-  so queries read three or four windows of journals. Builds must be split over nodes.
-- Every query reaches the first follower of each of about 15 shards. With under half of the cores busy, those few nodes
-  are the likely limit. The other two replicas of each shard serve no reads.
-- The 150,967 pages held only 1.7 million rows. Once a replica's queue is longer than the page's budget, a scan returns
-  after its first step, and the client sends another request. Overload therefore wastes the work that it admits.
-  Admission counts pages at the coordinator, and knows nothing of the replicas' queues.
-
-Coordinators that share frontier rounds and recent pages, and read replicas, are not built.
+| Coordinators that share frontier rounds | Frontiers were 0.3% of the CPU time in a profile of 900 nodes, and forwarding would send each 700 kB page once more. |
+| A second follower that serves queries | It must index the journal too, and the idle cores allow at most 1.6 times the throughput. The followers take turns by window instead. |
+| A cache of whole filters' results | It would save about a quarter of the CPU time, but mostly because the generator has only 44 distinct filters per group. Runs keep the results of single predicates. |

@@ -1,0 +1,43 @@
+# Overload on machines that run many nodes
+
+**Problem.** On 196 nodes (7 VMs of 8 cores), a tenth of the reference load made 7% of appends and a third of first pages
+fail. Each node's pool protected its own appends, but 28 pools shared 8 cores. Every figure below is one run of 70 to 130 s
+of `tollway bench`, on VMs whose network is a user-space tunnel. The changes were found one after another, so a row shows
+the effect of its changes on top of the earlier ones. Several rows hold more than one change, and their gains are not separated.
+
+## Many nodes per machine
+
+| Load | Change | Failed appends | Append p99 | First page p50, p99 | Refused or failed first pages |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | | 7.5% | 8.5 s | 0.9 s, 116 s | 36% |
+| 0.1 | Late runs, paused scans, adaptive hedges, sized rounds, refusal of starved scans; 14 VMs of 4 cores, 2 GiB nodes | 0 | 46 ms | 74 ms, 320 ms | 0.1% |
+| 0.1 | The same with 1 GiB nodes and transparent huge pages | 0 | 248 ms | 81 ms, 726 ms | 0.9% |
+| 0.2 | 2 GiB again. This load needs more cores than there are | 46% | 30 s | 2.5 s, 132 s | 63% |
+| 0.2 | Throttle by intake health, longer suspicion after false ones, retried puts | 0 | 380 ms | 0.6 s, 100 s | 51% |
+| 0.2 | Deferred long scans, stretched probes | 12, in the first 10 s | 7.5 s; 165 to 260 ms after 20 s | 1.9 s, 109 s | 53% |
+| 0.2 | A late scan runs for 20 ms; fresh VMs | 8%, none after 80 s | 14 s | 1.0 s, 45 s | 74% |
+
+What each profile showed:
+
+- **Late rows in journals.** One row in 100 is late by itself, so every run of a journal spanned days, and an ascending query
+  decoded all of them. The oldest sixteenth of every 16 runs now has a run of its own. Sending late rows to another shard at
+  intake was rejected unbuilt: 70% of requests would need a second batch, and batches are the main cost of intake.
+- **Long scans piled up.** A continuation is never refused, and a scan that had waited past its deadline returned after one
+  step. 1,500 queries made 66,000 requests, each with a full fan-out and almost no progress. A first page is now refused if it
+  is long and its replicas are starved, and a scan always runs for 20 ms. Requests fell to 8,500.
+- **Slots bound nothing in a fleet.** A node coordinates under one query a second, so its 16 slots never fill, while 900 nodes
+  meet at a few replicas. Hence a rate for the whole cluster. Refusing everything while appends are slow was rejected: a bulk
+  load or a slow disk would lock out on-call engineers.
+- **False suspicions fed the overload.** Late heartbeats moved shards (27 windows of one group in 130 s) and aborted builds, so
+  journals grew and queries became slower.
+- **A saturated shard hid its demand.** The shard count followed committed rows. It now follows the rows offered to writers.
+
+Wrong guesses: huge pages (no gain in CPU per row: 50 against 54 µs, with the memory limit changed too), and deferring long scans,
+which changed nothing measurable by itself. It is kept because it costs five lines and bounds scans that were admitted earlier.
+
+A fresh VM needed 5 CPU-seconds to touch 1 GB for the first time. A step from zero to a load near capacity therefore stalled whole
+machines for seconds, which is the last row. A saturated cluster can still fail appends after their 10 s timeout.
+
+## Not solved
+
+The throttle needs both slow commits and a saturated machine, so it acts only after append p99 has passed 50 ms.
