@@ -14,6 +14,7 @@ import (
 
 	"github.com/tovana/tollway/client"
 	"github.com/tovana/tollway/internal/fleet"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -104,8 +105,8 @@ func (c *demoCommand) runAgainst(ctx context.Context, output io.Writer, addresse
 // runDemoQuery reads one snapshot, each page from another node, slowly enough that its sources change meanwhile.
 func runDemoQuery(ctx context.Context, output io.Writer, clients []*client.Client, traffic *demoTraffic) error {
 	for traffic.acknowledgedCount.Load() < demoInitialRowCount {
-		if err := sleep(ctx, demoRequestInterval); err != nil {
-			return err
+		if !schedule.Sleep(ctx, demoRequestInterval) {
+			return context.Cause(ctx)
 		}
 	}
 	checker := snapshotChecker{requiredCount: traffic.acknowledgedCount.Load()}
@@ -136,8 +137,8 @@ func runDemoQuery(ctx context.Context, output io.Writer, clients []*client.Clien
 		if page.NextCursor == "" {
 			break
 		}
-		if err := sleep(ctx, demoPageInterval); err != nil {
-			return err
+		if !schedule.Sleep(ctx, demoPageInterval) {
+			return context.Cause(ctx)
 		}
 		if page, err = clients[(pageIndex+1)%len(clients)].Continue(ctx, page.NextCursor, demoPageSize); err != nil {
 			return fmt.Errorf("page %d: %w", pageIndex+2, err)
@@ -183,13 +184,4 @@ The cluster and its traffic keep running. Open %[2]s, or try these in another te
 
 Press Ctrl-C to stop the cluster and delete its data.
 `, os.Args[0], addresses[0], strings.Join(addresses, ","))
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

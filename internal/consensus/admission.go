@@ -13,6 +13,7 @@ import (
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -65,7 +66,7 @@ func (v *Voter) runAdmission(contact string) {
 		if !errors.Is(err, errColdStartDeferred) {
 			interval, lastFailure = admissionInterval, time.Now()
 		}
-		_ = sleep(v.ctx, interval)
+		schedule.Sleep(v.ctx, interval)
 	}
 }
 

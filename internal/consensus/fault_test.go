@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
@@ -61,7 +62,7 @@ type workload struct {
 }
 
 func (w *workload) runClient(ctx context.Context, client int) {
-	for sequence := 0; sleep(ctx, rand.N(20*time.Millisecond)) == nil; sequence++ {
+	for sequence := 0; schedule.Sleep(ctx, rand.N(20*time.Millisecond)); sequence++ {
 		node := w.cluster.getNode(rand.N(len(w.cluster.nodes))) // Deposed leaders get calls too.
 		if node == nil {
 			continue

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -31,8 +32,8 @@ func (v *Voter) TransferLeadership(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*electionTicks*tickInterval)
 	defer cancel()
 	for leader := v.address; leader == "" || leader == v.address; leader = v.GetStatus().Leader {
-		if err := sleep(ctx, pollInterval); err != nil {
-			return failure.Errorf(failure.Unavailable, "transfer catalog leadership from %s: %w", v.address, err)
+		if !schedule.Sleep(ctx, pollInterval) {
+			return failure.Errorf(failure.Unavailable, "transfer catalog leadership from %s: %w", v.address, ctx.Err())
 		}
 	}
 	return nil
@@ -89,8 +90,8 @@ func (v *Voter) ReplaceVoter(ctx context.Context, oldAddress, newAddress string)
 		}
 		if needsCatchUp {
 			err, isCaughtUp = v.callCatchUp(ctx, newAddress), true
-		} else {
-			err = sleep(ctx, tickInterval)
+		} else if !schedule.Sleep(ctx, tickInterval) {
+			err = ctx.Err()
 		}
 		if err != nil {
 			return err

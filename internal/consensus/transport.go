@@ -10,6 +10,7 @@ import (
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -176,7 +177,7 @@ func (v *Voter) requestCatchUp(p *peer) {
 		if err := v.callCatchUp(v.ctx, p.address); err != nil && v.ctx.Err() == nil {
 			status = raft.SnapshotFailure
 			v.logger.Warn("catalog voter failed to catch up", "voter", p.address, "error", err)
-			_ = sleep(v.ctx, electionTicks*tickInterval)
+			schedule.Sleep(v.ctx, electionTicks*tickInterval)
 		}
 		v.post(func() {
 			p.isCatchingUp = false
@@ -185,13 +186,4 @@ func (v *Voter) requestCatchUp(p *peer) {
 			}
 		})
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -238,7 +239,7 @@ func (s *sequencer) runSender(f *follower) {
 		}
 		delay := f.retryDelay
 		r.mutex.Unlock()
-		_ = sleep(s.ctx, delay) // The loop's condition detects the fence.
+		schedule.Sleep(s.ctx, delay) // The loop's condition detects the fence.
 		r.mutex.Lock()
 	}
 	if f.senderCount--; f.senderCount == 0 && f.acknowledgedLength == r.accepted.getLength() {

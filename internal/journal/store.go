@@ -25,6 +25,7 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
@@ -258,7 +259,7 @@ func (s *Store) markFailing() (hasChanged bool) {
 		return false
 	}
 	s.goroutines.Go(func() {
-		for sleep(s.ctx, probeInterval) == nil {
+		for schedule.Sleep(s.ctx, probeInterval) {
 			// The directory can have been removed while the node was running.
 			if s.FS.MakeDirectory(directory) == nil && vfs.WriteFileAtomically(s.FS, probeName, make([]byte, probeSize)) == nil && s.FS.Remove(probeName) == nil {
 				s.Logger.Info("journal writes work again")

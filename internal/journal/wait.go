@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 // ioLock is a mutex that is held during disk I/O. Unlike with sync.Mutex, a waiter can be cancelled.
@@ -52,15 +54,6 @@ func (c *condition) broadcast() {
 	}
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
@@ -78,7 +71,7 @@ func retryRounds(ctx context.Context, runRound func(context.Context) error) erro
 			timeout = min(2*timeout, time.Minute)
 		}
 		cancel()
-		if err == nil || sleep(ctx, delay) != nil {
+		if err == nil || !schedule.Sleep(ctx, delay) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 // Timeouts count health checks instead of elapsed time, so that a process that was paused does not blame its peers.
@@ -112,22 +113,13 @@ func (e *Endpoint) Close() error {
 func (e *Endpoint) startMonitor() {
 	e.monitorOnce.Do(func() {
 		e.goroutines.Go(func() {
-			for e.sleepUnlessClosed(checkInterval) {
+			for schedule.Sleep(e.ctx, checkInterval) {
 				for class := range classCount {
 					e.classes[class].checkConnections()
 				}
 			}
 		})
 	})
-}
-
-func (e *Endpoint) sleepUnlessClosed(duration time.Duration) (isOpen bool) {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-e.ctx.Done():
-		return false
-	}
 }
 
 func (s *classState) checkConnections() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/schedule"
 )
 
 const (
@@ -54,7 +55,7 @@ func (e *Endpoint) acceptConnections(listener net.Listener) {
 			return
 		}
 		e.logger.Warn("accepting a peer connection failed", "error", err)
-		if !e.sleepUnlessClosed(acceptBackoff) {
+		if !schedule.Sleep(e.ctx, acceptBackoff) {
 			return
 		}
 	}
