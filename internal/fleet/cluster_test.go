@@ -74,7 +74,7 @@ func TestStartWritesClusterFile(t *testing.T) {
 	t.Chdir(directory)
 	options.DataDirectory = "."
 	cluster := startCluster(t, options)
-	nodes, err := ReadClusterFile(directory)
+	nodes, err := readClusterFile(directory)
 	requireSuccess(t, err)
 	executable, err := os.Executable()
 	requireSuccess(t, err)
@@ -86,7 +86,7 @@ func TestStartWritesClusterFile(t *testing.T) {
 	}
 
 	requireStartError(t.Context(), t, options, "in use")
-	_, err = ReadClusterFile(directory)
+	_, err = readClusterFile(directory)
 	requireSuccess(t, err)
 
 	requireSuccess(t, cluster.Signal(1, syscall.SIGSTOP))
@@ -105,7 +105,7 @@ func TestResumeReusesSettings(t *testing.T) {
 	directory := options.DataDirectory
 
 	requireStartError(t.Context(), t, Options{DataDirectory: directory, NodeCount: 3}, "has --nodes 2")
-	if _, err := ReadClusterFile(directory); !errors.Is(err, os.ErrNotExist) {
+	if _, err := readClusterFile(directory); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("reading the stale cluster.json returned %v; expected ErrNotExist", err)
 	}
 	requireStartError(t.Context(), t, Options{DataDirectory: directory, BasePort: options.BasePort + 3}, "cannot resume with --base-port")
@@ -155,7 +155,7 @@ func TestExitIsReportedAndRestartUpdatesClusterFile(t *testing.T) {
 		t.Error("expected errors for a dead node and an unknown ID")
 	}
 	requireSuccess(t, errors.Join(cluster.Restart(1), cluster.Restart(2), cluster.WaitReady(t.Context())))
-	nodes, err := ReadClusterFile(options.DataDirectory)
+	nodes, err := readClusterFile(options.DataDirectory)
 	requireSuccess(t, err)
 	if nodes[1].PID == previousPID || nodes[1].PID != cluster.Nodes[1].PID {
 		t.Errorf("stored PID is %d; expected %d", nodes[1].PID, cluster.Nodes[1].PID)
@@ -168,4 +168,10 @@ func TestSeedCount(t *testing.T) {
 			t.Errorf("%d nodes have %d seeds; expected %d", nodeCount, len(seeds), expected)
 		}
 	}
+}
+
+func readClusterFile(dataDirectory string) ([]NodeInfo, error) {
+	var file clusterFile
+	err := readJSONFile(dataDirectory, clusterFileName, &file)
+	return file.Nodes, err
 }

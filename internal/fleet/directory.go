@@ -8,7 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tovana/tollway/internal/vfs"
 )
@@ -43,30 +44,18 @@ type settings struct {
 	ServeArguments   []string `json:"serve_arguments,omitempty"`
 }
 
-// ReadClusterFile returns the nodes in dataDirectory's cluster.json.
-func ReadClusterFile(dataDirectory string) ([]NodeInfo, error) {
-	var file clusterFile
-	err := readJSONFile(dataDirectory, clusterFileName, &file)
-	return file.Nodes, err
-}
-
-// lockDirectory creates directory and locks it until the returned file is closed or this process exits.
-func lockDirectory(directory string) (*os.File, error) {
+// lockDirectory creates directory and locks it until the returned lock is closed or this process exits.
+func lockDirectory(directory string) (*flock.Flock, error) {
 	if _, err := vfs.NewOS(directory); err != nil { // Unlike os.MkdirAll, it syncs the new entries.
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_RDWR|os.O_CREATE, 0o644)
-	if err != nil {
-		return nil, err
+	lock := flock.New(filepath.Join(directory, lockFileName), flock.SetPermissions(0o644))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("data directory %s is in use by another `tollway up`", directory)
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("data directory %s is in use by another `tollway up`", directory)
-		}
-		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	return file, nil
+	return lock, nil
 }
 
 // loadSettings returns the stored settings, or those of a new cluster, with the values that options sets, apart from

@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// stopTimeout is the time between SIGTERM and SIGKILL.
+const stopTimeout = 8 * time.Second
+
 // maxLogTailSize bounds the log text that an exitError quotes.
 const maxLogTailSize = 2048
 
