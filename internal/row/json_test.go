@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -101,7 +102,9 @@ func TestAppendDecimal(t *testing.T) {
 			}
 		}
 		sequence := Sequence{random.Uint64() >> (index % 65), random.Uint64()}
-		if actual, expected := appendSequence(nil, sequence), sequence.AppendDecimal(nil); string(actual) != string(expected) {
+		expected := new(big.Int).SetUint64(sequence.High)
+		expected.Lsh(expected, 64).Or(expected, new(big.Int).SetUint64(sequence.Low))
+		if actual := appendSequence(nil, sequence); string(actual) != expected.String() {
 			t.Fatalf("appendSequence = %s, expected %s", actual, expected)
 		}
 	}

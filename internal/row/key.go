@@ -4,8 +4,6 @@ package row
 import (
 	"cmp"
 	"math"
-	"math/big"
-	"strconv"
 )
 
 // NodeID identifies a node. Rows appended with an idempotency key have node 0.
@@ -30,16 +28,6 @@ func (p Position) Compare(other Position) int {
 
 // Sequence is the 128-bit number of a request among those of its node.
 type Sequence struct{ High, Low uint64 }
-
-// AppendDecimal appends the sequence in base 10.
-func (s Sequence) AppendDecimal(dst []byte) []byte {
-	if s.High == 0 {
-		return strconv.AppendUint(dst, s.Low, 10)
-	}
-	var number, low big.Int
-	number.SetUint64(s.High).Lsh(&number, 64).Or(&number, low.SetUint64(s.Low))
-	return number.Append(dst, 10)
-}
 
 // Key identifies a row. Results are ordered by (Time, Node, Sequence, Index). Time is in Unix nanoseconds.
 type Key struct {

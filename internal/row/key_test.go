@@ -43,7 +43,7 @@ func TestSequenceDecimal(t *testing.T) {
 		{High: 1}:                        "=18446744073709551616",
 		{math.MaxUint64, math.MaxUint64}: "=340282366920938463463374607431768211455",
 	} {
-		if actual := string(sequence.AppendDecimal([]byte("="))); actual != expected {
+		if actual := string(appendSequence([]byte("="), sequence)); actual != expected {
 			t.Errorf("sequence %v is %s, expected %s", sequence, actual, expected)
 		}
 	}

@@ -24,7 +24,6 @@ type follower struct {
 	cursor  string
 	limit   int
 	numbers []int
-	stats   client.Stats
 }
 
 func (h *harness) startTail(nodeIndex int, query client.Query) *follower {
@@ -42,7 +41,7 @@ func (f *follower) pollOnce(nodeIndex int, wait time.Duration) (*client.Page, er
 	if err == nil {
 		ordered := pager{h: f.h}
 		f.h.check(ordered.addPage(page, nil))
-		f.cursor, f.numbers, f.stats = page.NextCursor, append(f.numbers, ordered.numbers...), page.Stats
+		f.cursor, f.numbers = page.NextCursor, append(f.numbers, ordered.numbers...)
 	}
 	return page, err
 }
