@@ -27,10 +27,9 @@ import (
 )
 
 const (
-	readinessPollInterval = 20 * time.Millisecond
-	headerTimeout         = 10 * time.Second
-	bodyTimeout           = 2 * time.Minute
-	idleTimeout           = 5 * time.Minute
+	headerTimeout = 10 * time.Second
+	bodyTimeout   = 2 * time.Minute
+	idleTimeout   = 5 * time.Minute
 	// responseTimeout counts from the request's header. It applies to the handlers that set no deadline of their own.
 	responseTimeout = 10 * time.Minute
 	// drainTimeout bounds the wait for running requests when the node stops.

@@ -82,7 +82,7 @@ var seededBugs = []seededBug{
 	newBug("incomplete without a request", "unjustified_incomplete",
 		insertBefore("query/engine.go", "!x.cursor.Query.AllowIncomplete", "!BUG && ")),
 	newBug("refuse intake", "unjustified_refusal",
-		insertBefore("api/native/server.go", "\tresponse := appendResponse{", "if BUG { return failure.Errorf(failure.Overloaded, `busy`) }\n")),
+		insertBefore("api/native/append.go", "\tresponse := appendResponse{", "if BUG { return failure.Errorf(failure.Overloaded, `busy`) }\n")),
 	newBug("keep dead parts", "no_progress.*no dead file",
 		insertBefore("store/reclaim.go", "id.Build <= generation.LastBuild", "!BUG && ")),
 	newBug("never restore a part", "no_progress",

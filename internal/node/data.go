@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tovana/tollway/internal/api/admin"
+	"github.com/tovana/tollway/internal/api/native"
+	"github.com/tovana/tollway/internal/backup"
+	"github.com/tovana/tollway/internal/builder"
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
+	"github.com/tovana/tollway/internal/intake"
+	"github.com/tovana/tollway/internal/journal"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+	"github.com/tovana/tollway/internal/store"
+)
+
+// Shares of Config.MemoryBytes.
+const (
+	blockCacheShare   = 0.15
+	journalIndexShare = 0.3
+	buildShare        = 0.25
+	responseShare     = 0.1
+	// buildSliceBytes is the memory that one slice of a build can need.
+	buildSliceBytes = 256 << 20
+)
+
+const readinessPollInterval = 20 * time.Millisecond
+
+// serveData runs the services that need an incarnation, until ctx ends or the node loses its ID.
+func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *frontend) (err error) {
+	logger := n.Logger.With("node", self.Node, "incarnation", self.Incarnation)
+	shards, err := journal.Open(journal.Config{FS: n.FS, Endpoint: n.endpoint, Catalog: n.member, Self: self, Logger: logger, Registerer: n.registry})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, shards.Close()) }()
+	pool := schedule.NewPool(n.CoreCount)
+	files, err := store.Open(store.Config{
+		FS: n.FS, Endpoint: n.endpoint, Catalog: n.member, Self: self, Journals: shards, Pool: pool,
+		Cache: segment.NewCache(n.getMemoryShare(blockCacheShare)), Logger: logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	writer := intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry})
+	n.member.SetHealthSource(func() control.Health {
+		status := files.GetStatus()
+		return control.Health{
+			IsDiskFailing: files.IsDiskFailing(), IsDiskLow: status.IsDiskLow,
+			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies,
+			CopysetBytes: status.CopysetBytes, RowRates: writer.TakeRowRates(),
+		}
+	})
+	n.registerMetrics(files)
+
+	// Background work continues during the handover, which follows the end of ctx.
+	backgroundCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	evictIndexes := query.ServeReplica(files, n.getMemoryShare(journalIndexShare))
+	background.Go(func() { evictIndexes(backgroundCtx) })
+	background.Go(func() { files.Run(backgroundCtx) })
+	background.Go(func() {
+		builder.Run(backgroundCtx, builder.Config{
+			Catalog: n.member, Self: self, Journals: n.journals, Store: files, Pool: pool, Logger: logger, Registerer: n.registry,
+			Concurrency: max(1, min(n.CoreCount+1, int(n.getMemoryShare(buildShare)/buildSliceBytes))),
+		})
+	})
+	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
+	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
+	backup.Server{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
+	frontend.activate(&native.Server{
+		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
+		Writer: writer,
+		Engine: query.NewEngine(query.Config{
+			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Pool: pool, Self: self.Node, CoreCount: n.CoreCount,
+			IsIntakeStarved: func() bool { return writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation() },
+		}),
+	})
+
+	if _, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {
+		current := generation.GetNode(self.Node)
+		return current.Incarnation != self.Incarnation || current.State == catalog.NodeRemoved
+	}); err == nil {
+		return fmt.Errorf("node %d was removed from the cluster, or another process joined with its ID", self.Node)
+	}
+	logger.Info("stopping")
+	n.isReady.Store(false)
+	if err := n.member.Leave(); err != nil {
+		logger.Warn("shards were not handed over; the cluster will seal them without this node", "error", err)
+	}
+	frontend.drain()
+	return nil
+}
+
+// waitUntilReady reports the node ready once its former shards are sealed and its copies are restored. A rolling
+// restart that waits for readiness therefore never has two replicas of a shard untrusted at once.
+func (n *node) waitUntilReady(ctx context.Context, self catalog.Replica, files *store.Store, logger *slog.Logger) {
+	generation, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {
+		return generation.IsWritable() && !generation.HasUnsealedShards(self.Node, self.Incarnation)
+	})
+	for err == nil && files.GetStatus().RestoredGeneration < generation.Number {
+		if !schedule.Sleep(ctx, readinessPollInterval) {
+			return
+		}
+	}
+	if err == nil {
+		n.isReady.Store(true)
+		logger.Info("ready", "http", n.HTTPAddress, "grpc", n.GRPCAddress)
+	}
+}
+
+func (n *node) getMemoryShare(share float64) int64 { return int64(float64(n.MemoryBytes) * share) }
