@@ -13,8 +13,11 @@ const (
 	maxSaturatedIdleShare = 0.1
 )
 
-// cpuMonitor samples the machine's CPU times when it is asked. The zero value is ready.
+// cpuMonitor samples the machine's CPU times on demand.
 type cpuMonitor struct {
+	// procDirectory is the mount point of the proc file system.
+	procDirectory string
+
 	mutex       sync.Mutex
 	sampledAt   time.Time
 	idle, total float64
@@ -29,7 +32,7 @@ func (m *cpuMonitor) checkSaturation() bool {
 	if time.Since(m.sampledAt) < cpuSampleInterval {
 		return m.isSaturated
 	}
-	proc, err := procfs.NewDefaultFS()
+	proc, err := procfs.NewFS(m.procDirectory)
 	if err != nil {
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/prometheus/procfs"
 
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/security"
@@ -34,7 +35,7 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 	defer lock.Close()
 	network := rpc.TCP{BindHost: config.BindHost}
 	environment := Environment{FS: files, PeerNetwork: network, ClientNetwork: network, Now: time.Now, CoreCount: runtime.GOMAXPROCS(0)}
-	environment.CheckSaturation = new(cpuMonitor).checkSaturation
+	environment.CheckSaturation = (&cpuMonitor{procDirectory: procfs.DefaultMountPoint}).checkSaturation
 	if config.MaxCoreCount > 0 {
 		environment.CoreCount = min(environment.CoreCount, config.MaxCoreCount)
 	}
