@@ -82,6 +82,7 @@ var seededBugs = []seededBug{
 	newBug("incomplete without a request", "unjustified_incomplete",
 		insertBefore("query/engine.go", "!x.cursor.Query.AllowIncomplete", "!BUG && ")),
 	newBug("refuse intake", "unjustified_refusal",
+		insertBefore("api/native/append.go", "\t\"github.com/tovana/tollway/internal/api/jsonl\"", "\"github.com/tovana/tollway/internal/failure\"\n"),
 		insertBefore("api/native/append.go", "\tresponse := appendResponse{", "if BUG { return failure.Errorf(failure.Overloaded, `busy`) }\n")),
 	newBug("keep dead parts", "no_progress.*no dead file",
 		insertBefore("store/reclaim.go", "id.Build <= generation.LastBuild", "!BUG && ")),
