@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -21,6 +23,9 @@ const (
 	sendInterval    = 10 * time.Millisecond
 	// maxUnsentBytes bounds the synced records kept in memory for a slow follower. Older ones are read from the file.
 	maxUnsentBytes = 4 << 20
+	// maxActiveAppends bounds the appends that wait for a commit. Each commit wakes all of them, so an unbounded backlog
+	// would slow its own commits.
+	maxActiveAppends = 512
 )
 
 // sequencer assigns a shard's offsets and replicates its records. The replica's mutex guards it. It has goroutines
@@ -31,6 +36,8 @@ type sequencer struct {
 	followers []follower
 	ctx       context.Context // ends at the local fence
 	cancel    context.CancelFunc
+	// appendSlots admits appends in order of arrival. It needs no mutex.
+	appendSlots *semaphore.Weighted
 
 	// buffer holds the last accepted records, among them all that are not synced. Its memory, from bufferpool, starts
 	// at storage.
@@ -54,6 +61,7 @@ type follower struct {
 func newSequencer(local *replica, shard *catalog.Shard) *sequencer {
 	s := &sequencer{local: local, shard: &catalog.Shard{ID: shard.ID, Group: shard.Group, Replicas: slices.Clone(shard.Replicas)}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.appendSlots = semaphore.NewWeighted(maxActiveAppends)
 	for _, replica := range shard.Replicas[1:] {
 		s.followers = append(s.followers, follower{node: replica.Node})
 	}
@@ -76,6 +84,10 @@ func (s *sequencer) appendBatch(ctx context.Context, batch []byte, counts batchC
 		}
 	}
 	r := s.local
+	if err := s.appendSlots.Acquire(ctx, 1); err != nil {
+		return 0, fmt.Errorf("wait for the earlier appends to shard %d: %w", r.id, err)
+	}
+	defer s.appendSlots.Release(1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.waitForCapacityLocked(ctx); err != nil {
