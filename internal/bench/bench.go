@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/history"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/workload"
 )
 
@@ -183,12 +184,7 @@ const preparationTime = 5 * time.Millisecond
 // sleepUntil reports whether ctx is still live at wakeTime.
 func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
 	if delay := time.Until(wakeTime); delay > 0 {
-		timer := time.NewTimer(delay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
+		return schedule.Sleep(ctx, delay)
 	}
 	return ctx.Err() == nil
 }

@@ -2,9 +2,7 @@ package builder
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/segment"
@@ -22,7 +20,7 @@ func (b *builder) writePage(ctx context.Context, generation *catalog.Generation,
 
 func (b *builder) listPartsByTime(ctx context.Context, generation *catalog.Generation, entries []*catalog.Part) ([]*catalog.Part, error) {
 	parts, err := b.Store.ExpandPages(ctx, generation, entries)
-	slices.SortStableFunc(parts, func(a, b *catalog.Part) int { return cmp.Compare(a.Info.Summary.MinTime, b.Info.Summary.MinTime) })
+	catalog.SortByTime(parts)
 	return parts, err
 }
 

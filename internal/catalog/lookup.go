@@ -252,3 +252,8 @@ func (g *Generation) RankReplicas(nodes []row.NodeID, preferred row.NodeID) []ro
 func (g *Generation) IsWritable() bool {
 	return g.Number > 0 && !slices.ContainsFunc(g.Groups, func(group *Group) bool { return len(group.Journals) == 0 })
 }
+
+// SortByTime sorts parts by their minimum time, and keeps the order of ties.
+func SortByTime(parts []*Part) {
+	slices.SortStableFunc(parts, func(a, b *Part) int { return cmp.Compare(a.Info.Summary.MinTime, b.Info.Summary.MinTime) })
+}

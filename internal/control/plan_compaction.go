@@ -1,9 +1,6 @@
 package control
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 )
@@ -60,7 +57,7 @@ func (p *buildPlanner) selectCompactionInputs(segment *catalog.Segment) []*catal
 	if len(candidates) < 2 {
 		return nil
 	}
-	sortByTime(candidates)
+	catalog.SortByTime(candidates)
 	count, size := 0, uint64(0)
 	for ; count < len(candidates) && (count < 2 || size < maxCompactionSize); count++ {
 		size += candidates[count].Info.DecodedSize
@@ -89,10 +86,6 @@ func (p *buildPlanner) selectParts(segment *catalog.Segment, isMatch func(*catal
 // isSmall reports whether a part, or the average part of a page, is small.
 func isSmall(part *catalog.Part) bool {
 	return part.Info.DecodedSize < smallPartSize*uint64(part.Info.GetPartCount())
-}
-
-func sortByTime(parts []*catalog.Part) {
-	slices.SortStableFunc(parts, func(a, b *catalog.Part) int { return cmp.Compare(a.Info.Summary.MinTime, b.Info.Summary.MinTime) })
 }
 
 // findCompactionRuns returns the complete runs of Segments of one level. Runs are aligned to multiples of their

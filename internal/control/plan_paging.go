@@ -40,7 +40,7 @@ func (p *buildPlanner) selectPageInputs(segment *catalog.Segment, now int64) []*
 		if p.getAge(pagingDue(segment)) < pagingDelay {
 			return nil
 		}
-		sortByTime(candidates)
+		catalog.SortByTime(candidates)
 		partCount := 0
 		if end := slices.IndexFunc(candidates, func(part *catalog.Part) bool {
 			partCount += part.Info.GetPartCount()
