@@ -29,7 +29,7 @@ type serveCommand struct {
 	JournalRetention time.Duration `default:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       time.Duration `default:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        uint32        `name:"memory-mib" default:"2048" help:"Memory limit of the process, in MiB. Caches and builds get fixed shares of it."`
-	CoreCount        uint16        `name:"cores" placeholder:"COUNT" help:"Most cores that the process uses. Default: all."`
+	CoreCount        uint16        `name:"cores" placeholder:"COUNT" help:"Most cores for scans and builds. Default: all."`
 	LogLevel         slog.Level    `default:"info" help:"Least severe level in the log: debug, info, warn or error."`
 }
 

@@ -32,7 +32,7 @@ type upCommand struct {
 	JournalRetention *time.Duration `placeholder:"30s" help:"Time for which a journal is kept after its Segment is published."`
 	PinTimeout       *time.Duration `placeholder:"30s" help:"Time for which a query holds its generation between pages."`
 	MemoryMiB        *uint32        `name:"memory-mib" placeholder:"2048" help:"Memory limit of each node, in MiB."`
-	CoreCount        *uint16        `name:"cores" placeholder:"COUNT" help:"Most cores that each node uses. Default: all."`
+	CoreCount        *uint16        `name:"cores" placeholder:"COUNT" help:"Most cores for each node's scans and builds. Default: all."`
 	LogLevel         *string        `enum:"debug,info,warn,error" placeholder:"info" help:"Least severe level in the nodes' logs: ${enum}."`
 	ReadyTimeout     *time.Duration `placeholder:"5m" help:"Time within which every node must be ready. With --seeds the default is no limit, because other machines can start later."`
 }

@@ -44,7 +44,7 @@ type Config struct {
 
 	// MemoryBytes is the budget that the caches, builds and responses divide.
 	MemoryBytes int64
-	// MaxCoreCount, unless 0, limits the cores that Run uses.
+	// MaxCoreCount, unless 0, limits the cores that Run gives to scans and builds.
 	MaxCoreCount int
 	Logger       *slog.Logger
 }

@@ -5,8 +5,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"path"
 	"sync"
@@ -19,9 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tovana/tollway/internal/catalog"
-	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/journal"
-	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
@@ -34,8 +30,6 @@ const (
 	// writeFailureMemory is how long a failed part write keeps new data away from the node.
 	writeFailureMemory = 3 * time.Second
 	lowDiskBytes       = 1 << 30
-	// reservedDiskBytes is the free space that parts leave to journals and the catalog.
-	reservedDiskBytes = 256 << 20
 )
 
 // Catalog is the store's view of the catalog.
@@ -79,11 +73,6 @@ type Store struct {
 	writeFailedAt  atomic.Pointer[time.Time]
 	restoredCopies prometheus.Counter
 	damagedCopies  prometheus.Counter
-}
-
-// partFile is the state of a part file that exists or is being written.
-type partFile struct {
-	isWriting, isDamaged bool
 }
 
 // Status is the result of the latest pass over the copies that are assigned to the node.
@@ -154,98 +143,4 @@ func (s *Store) GetStatus() Status { return *s.status.Load() }
 // IsDiskFailing reports whether a journal or part write has failed recently.
 func (s *Store) IsDiskFailing() bool {
 	return s.Journals.GetUsage().IsFailing || time.Since(*s.writeFailedAt.Load()) < writeFailureMemory
-}
-
-// writePart stores a whole part durably, replacing a damaged copy.
-func (s *Store) writePart(id catalog.PartID, content []byte) error {
-	s.mutex.Lock()
-	previous := s.files[id]
-	if previous != nil && previous.isWriting {
-		s.mutex.Unlock()
-		return failure.Errorf(failure.Unavailable, "part %s is already being written on node %d", id, s.Self.Node)
-	}
-	s.files[id] = &partFile{isWriting: true}
-	s.mutex.Unlock()
-
-	err := s.checkFreeSpace(len(content))
-	if err == nil {
-		// The directory can have been removed while the node was running.
-		err = s.FS.MakeDirectory(partDirectory)
-	}
-	if err == nil {
-		err = vfs.WriteFileAtomically(s.FS, getPartPath(id), content)
-	}
-	if err != nil {
-		s.writeFailedAt.Store(new(time.Now()))
-		err = fmt.Errorf("write part %s on node %d: %w", id, s.Self.Node, err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.files[id] = &partFile{isDamaged: err != nil}
-	s.filesVersion++
-	s.handles.Remove(id)
-	return err
-}
-
-// ReportError schedules the repair of a local part if err shows that it is missing or corrupt.
-func (s *Store) ReportError(id catalog.PartID, err error) {
-	if !isDamage(err) {
-		return
-	}
-	s.mutex.Lock()
-	file := s.files[id]
-	isNew := file != nil && !file.isWriting && !file.isDamaged
-	if isNew {
-		file.isDamaged = true
-		s.filesVersion++
-	}
-	s.handles.Remove(id)
-	s.mutex.Unlock()
-	if isNew {
-		s.damagedCopies.Inc()
-		s.Logger.Error("local part is damaged and will be restored", "part", id.String(), "error", err)
-	}
-}
-
-func isDamage(err error) bool {
-	code := failure.GetCode(err)
-	return code == failure.Corrupt || code == failure.Missing
-}
-
-func (s *Store) readFile(id catalog.PartID) ([]byte, error) {
-	content, err := vfs.ReadFile(s.FS, getPartPath(id))
-	err = s.convertNotExist(id, err)
-	s.ReportError(id, err)
-	return content, err
-}
-
-func (s *Store) openFile(id catalog.PartID) (vfs.File, error) {
-	file, err := s.FS.Open(getPartPath(id))
-	return file, s.convertNotExist(id, err)
-}
-
-func (s *Store) convertNotExist(id catalog.PartID, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return failure.Errorf(failure.Missing, "part %s is not on node %d", id, s.Self.Node)
-	}
-	return err
-}
-
-func getPartPath(id catalog.PartID) string { return path.Join(partDirectory, id.String()+".part") }
-
-func parsePartName(name string) (id catalog.PartID, ok bool) {
-	_, err := fmt.Sscanf(name, "%d-%d.part", &id.Build, &id.Index)
-	return id, err == nil && name == path.Base(getPartPath(id))
-}
-
-func getPeerAddress(generation *catalog.Generation, id row.NodeID) string {
-	return generation.GetNode(id).PeerAddress
-}
-
-// checkFreeSpace refuses a part that would use the reserve. If the free space is unknown, the write decides.
-func (s *Store) checkFreeSpace(size int) error {
-	if freeBytes, err := s.FS.GetFreeBytes(); err == nil && freeBytes-int64(size) < reservedDiskBytes {
-		return fmt.Errorf("%d of %d free bytes are reserved for journals, and the part needs %d", reservedDiskBytes, freeBytes, size)
-	}
-	return nil
 }

@@ -122,3 +122,7 @@ func hasIntactRows(content []byte, info catalog.PartInfo) bool {
 	part, err := segment.OpenPart(bytes.NewReader(content), info, segment.NewCache(0))
 	return err == nil && segment.NewBuilder(segment.BuilderOptions{Emit: func([]byte, catalog.PartInfo) error { return nil }}).AddPart(part) == nil
 }
+
+func getPeerAddress(generation *catalog.Generation, id row.NodeID) string {
+	return generation.GetNode(id).PeerAddress
+}
