@@ -7,7 +7,7 @@ JSON Lines and CSV resume by truncating the file to a checkpoint. A Parquet writ
 | Option | Verdict |
 | --- | --- |
 | Spool JSON Lines, and convert at the end | Not built. The spool is 11 times the output (968 against 90 B/row), and nothing overlaps. |
-| A directory of files | Not built. The user asked for one file. |
+| A directory of files | Not built. `--output` names one file. |
 | Row group metadata in the checkpoint | Not built. The checkpoint grows with the file, and is rewritten for each chunk. |
 | Append whole Parquet files, and write one footer over them | Chosen. Chunks are independent, so they are also encoded in parallel. |
 

@@ -107,7 +107,7 @@ node would then answer no query while another program keeps its machine busy.
 
 ## Order in the pool
 
-The starting design ranks builds above all queries. With a build delay of 10 ms and a new-query delay of 20 ms, a query
+The first plan ranked builds above all queries. With a build delay of 10 ms and a new-query delay of 20 ms, a query
 beside a build waited 10 ms or more for each 1 ms slice (see `read-path.md`). Builds now rank after short queries and
 before long scans. No promise depends on the order, as long as builds keep up: they get every second slice of an
 overloaded pool, and new queries are still the only work that is refused.

@@ -18,7 +18,7 @@ A snapshot names positions, not files, and parts keep each row's position. A pin
 can expire at any time. Queries that start on one generation share one lease, so a node holds at most the generations
 of one pin timeout (about 150), whatever the number of cursors.
 
-## Two departures from the starting design
+## Two departures from the first plan
 
 **The floor and the gaps come from the newest generation, not from the pinned one.** With a 30 s pin and a shorter
 retention, the pinned floor would serve rows that retention has passed, and would hide a gap recorded since. The newest

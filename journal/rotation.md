@@ -2,7 +2,7 @@
 
 ## No pre-opened window
 
-The starting design opens a window ahead of use, so that no writer reaches a replica that does not know the shard yet.
+The first plan was to open a window ahead of use, so that no writer reaches a replica that does not know the shard yet.
 Instead every append carries its shard's descriptor, and a replica accepts it unless its own generation says that the
 shard is closed. One edit then rotates a group, and a first page needs half as many frontiers. The promises hold as before:
 a shard exists in the catalog before any writer knows it, `Apply` refuses to seal the last window, and fences start 400 ms
@@ -21,4 +21,4 @@ Never rotating an idle window was tried first. The simulation's progress check, 
 published, failed. The check was kept: idle shards should also follow new nodes and changes of load.
 
 The same samples give each group's rate. Before, a burst got more shards only after its window was sealed, 20 s later.
-The response to a burst has not been timed.
+The response to a burst has not been timed. The rate now comes from the rows offered to writers; [overload.md](overload.md) says why.

@@ -58,5 +58,5 @@ One core, 200 B, the same runs, with one mechanism disabled at a time.
 
 ## Not done
 
-Each received payload is a fresh allocation, because decoders may keep it. Pooling it needs a release call in every
-handler, and is the next thing to try for 50 kB requests. Recovery from a partition was tested on `memnet` only.
+In these runs each received payload was a fresh allocation, because decoders may keep it. Large payloads have since moved to
+pooled buffers, and this comparison was not repeated. Recovery from a partition was tested on `memnet` only.

@@ -28,7 +28,7 @@ Each voter runs this for itself. They take turns in address order, and stop once
 
 ## The first cold-start rule was wrong
 
-The design said: 4 of 5 compare logs, and vote only for the most up-to-date, in a term above all of theirs. That ignores
+The first rule was: 4 of 5 compare logs, and vote only for the most up-to-date, in a term above all of theirs. That ignores
 the fifth voter. A campaigns in term 1, gets B's vote, and its other requests are delayed. B loses its disk. B, C, D and E
 compare: all are in term 0, so term 1 is "above all of theirs". E wins it with B and D, and A wins it with C and B's lost
 vote. A larger step does not help, since campaigns that reach nobody put A in any term. Round 1 closes this. Comparing

@@ -1,0 +1,35 @@
+# Journal
+
+One entry per design decision. Its figures are those of its time; [docs/](../docs) describes the present.
+`alternatives/` holds the designs that were built and not chosen.
+
+- [The append path](append-path.md)
+- [Backup and restore](backup.md)
+- [Baseline](baseline.md)
+- [Building and verifying Segments](build-path.md)
+- [Reading a busy shard](busy-shard.md)
+- [Fourteen days in the catalog](catalog-pages.md)
+- [Chaos runs](chaos.md)
+- [The promise checker](checker.md)
+- [Export](export.md)
+- [One group at its full rate](hot-group.md)
+- [Isolating intake from queries](intake-isolation.md)
+- [Loki API](loki.md)
+- [OTLP decoding](otlp-decoding.md)
+- [Overload on machines that run many nodes](overload.md)
+- [Packed columns](packed-columns.md)
+- [Page execution](page-execution.md)
+- [Part format and journal index](part-format.md)
+- [Pins and reclaim](pins-and-reclaim.md)
+- [Read path](read-path.md)
+- [Regular expressions and text search](regex.md)
+- [Rotation and shard counts](rotation.md)
+- [Row JSON](row-json.md)
+- [TLS, tokens and origins](security.md)
+- [The shard protocol](shard-protocol.md)
+- [Deterministic simulation](simulation.md)
+- [Comparison with specifications and sources](specifications.md)
+- [Tail and snapshot tokens](tail.md)
+- [Transport between nodes](transport.md)
+- [Restarting a catalog voter](voter-restart.md)
+- [Web UI](web-ui.md)
