@@ -1,0 +1,29 @@
+package journal_test
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func TestSequencerAdmitsABoundedBacklog(t *testing.T) {
+	runWithShard(t, func(f *fixture) {
+		const appendCount, maxActiveAppends = 600, 512
+		resumeA, resumeB := f.stallSyncs(followerA), f.stallSyncs(followerB)
+		var appends errgroup.Group
+		for sequence := range uint64(appendCount) {
+			appends.Go(func() error { return f.Client.Append(f.Context(), f.shard, newBatch(sequence, 10)) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		if length := f.Nodes[sequencer].Store.GetLength(f.shard.ID); length != maxActiveAppends {
+			f.Errorf("the sequencer wrote %d batches before a commit, expected %d", length, maxActiveAppends)
+		}
+		resumeA()
+		resumeB()
+		f.expectCode(appends.Wait(), "")
+		if frontier := f.getFrontier(); frontier.Prefix.Length != appendCount {
+			f.Errorf("frontier is %+v, expected %d batches", frontier, appendCount)
+		}
+	})
+}
