@@ -1,45 +1,66 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tovana/tollway/internal/failure"
+)
+
+const (
+	// A block costs a fetch 0.4 ms or more however few rows it yields, and a replica reads the blocks of one call in
+	// sequence. So a page is fetched in one slice per scannedRowsPerSlice, which is two blocks.
+	scannedRowsPerSlice = 8192
+	maxSliceCount       = 8
+	// minSliceRows keeps a scan with few matches from making a call for each.
+	minSliceRows = 8
 )
 
 // fetchRows returns the JSON of a non-empty prefix of hits: all of them, unless they exceed MaxPageBytes. The rows
 // alias buffers that it adds to page.
 func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]byte, error) {
 	rows := make([][]byte, 0, len(hits))
+	sliceCount := max(1, min(maxSliceCount, x.CoreCount, int(page.Stats.RowsScanned/scannedRowsPerSlice), len(hits)/minSliceRows))
 	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
 		pending := hits[len(rows):]
-		if text := pending[0].text; len(text) > 0 {
-			rows, byteCount = append(rows, text), byteCount+len(text)
-			continue
+		if len(pending[0].text) == 0 {
+			if err := x.fetchSlices(ctx, pending, sliceCount, MaxPageBytes-byteCount, page); err != nil {
+				return nil, err
+			}
+			sliceCount = 1 // Only rows that exceeded their share of the bytes are left, and the page may end in them.
 		}
-		fetched, err := x.fetchBySource(ctx, pending, MaxPageBytes-byteCount, page)
-		if err != nil {
-			return nil, err
-		}
-		if len(fetched[pending[0].source]) == 0 {
+		if len(pending[0].text) == 0 {
 			return nil, failure.Errorf(failure.Corrupt, "internal error: %s returned no row for a key that it matched", pending[0].source.getName())
 		}
-		for owner, run := range splitBySource(pending) {
-			queue, takenCount := fetched[owner], 0
-			for ; takenCount < min(len(run), len(queue)) && byteCount < MaxPageBytes; takenCount++ {
-				byteCount += len(queue[takenCount])
-			}
-			if rows, fetched[owner] = append(rows, queue[:takenCount]...), queue[takenCount:]; takenCount < len(run) {
-				break
-			}
-		}
+		rows, byteCount = append(rows, pending[0].text), byteCount+len(pending[0].text)
 	}
 	return rows, nil
 }
 
-// fetchBySource returns, for each source, the rows of a prefix of its hits. Each node gets a share of maxBytes.
-func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int, page *Page) (map[*source][][]byte, error) {
+// fetchSlices calls fetchSlice concurrently for equal slices of hits, each with its share of maxBytes. They cover
+// disjoint stretches of time, and so mostly different blocks.
+func (x *execution) fetchSlices(ctx context.Context, hits []hit, sliceCount, maxBytes int, page *Page) error {
+	buffers, errs := make([][][]byte, sliceCount), make([]error, sliceCount)
+	fetchAt := func(index int) {
+		start, end := (index*len(hits)+sliceCount-1)/sliceCount, ((index+1)*len(hits)+sliceCount-1)/sliceCount
+		buffers[index], errs[index] = x.fetchSlice(ctx, hits[start:end], maxBytes/sliceCount)
+	}
+	var fetches sync.WaitGroup
+	for index := 1; index < sliceCount; index++ {
+		fetches.Go(func() { fetchAt(index) })
+	}
+	fetchAt(0)
+	fetches.Wait()
+	page.buffers = append(page.buffers, slices.Concat(buffers...)...)
+	return cmp.Or(errs...)
+}
+
+// fetchSlice sets the text of a prefix of each source's hits, and returns the buffers that hold it. Each node gets a
+// share of maxBytes.
+func (x *execution) fetchSlice(ctx context.Context, hits []hit, maxBytes int) (buffers [][]byte, err error) {
 	sources, keys := groupKeys(hits)
 	replies, err := dispatch(ctx, x, sources, func(ctx context.Context, address string, sources []*source) (*fetchResponse, error) {
 		request, keyCount := &fetchRequest{Sources: getNames(sources), Class: x.class}, 0
@@ -53,7 +74,7 @@ func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int,
 	fetched := make(map[*source][][]byte, len(sources))
 	for _, received := range replies {
 		data := received.response.Rows
-		page.buffers = append(page.buffers, data)
+		buffers = append(buffers, data)
 		for index, lengths := range received.response.Lengths {
 			rows := make([][]byte, len(lengths))
 			for rowIndex, length := range lengths {
@@ -64,7 +85,15 @@ func (x *execution) fetchBySource(ctx context.Context, hits []hit, maxBytes int,
 			}
 		}
 	}
-	return fetched, err
+	for owner, run := range splitBySource(hits) {
+		rows := fetched[owner]
+		takenCount := min(len(run), len(rows))
+		for index := range takenCount {
+			run[index].text = rows[index]
+		}
+		fetched[owner] = rows[takenCount:]
+	}
+	return buffers, err
 }
 
 // groupKeys returns the sources of hits in the order of their first hit, and the keys of each.

@@ -22,7 +22,7 @@ const (
 type hit struct {
 	key    row.Key
 	source *source
-	// text is the JSON of the row, if the scan has returned it.
+	// text is the JSON of the row, once a scan or a fetch has returned it.
 	text []byte
 }
 

@@ -30,7 +30,7 @@ const (
 	overloadLag = 20 * time.Millisecond
 	// maxWaitingPerSlot is the queue length above which a pool is congested.
 	maxWaitingPerSlot = 32
-	// longRuntime is the run time after which a query is a long scan, and starvedRuntime that after which it can be starved.
+	// longRuntime is the run time after which a new query is a long scan, and starvedRuntime that after which it can be starved.
 	longRuntime    = 2 * time.Millisecond
 	starvedRuntime = 20 * time.Millisecond
 )
@@ -132,7 +132,11 @@ func (t *Task) IsStarved() bool {
 // HasRunLong reports whether the task has run for over starvedRuntime.
 func (t *Task) HasRunLong() bool { return t.runtime > starvedRuntime }
 
-func (t *Task) isLongScan() bool { return t.class != Build && t.runtime > longRuntime }
+// isLongScan reports whether the task pauses on a contended machine. A page of a sparse filter runs for longer than
+// longRuntime, so a continuation is exempt until starvedRuntime. Admission bounds the number of continuations.
+func (t *Task) isLongScan() bool {
+	return t.class == NewQuery && t.runtime > longRuntime || t.class == Continuation && t.HasRunLong()
+}
 
 func (t *Task) startSlice(waitStart time.Time) {
 	t.sliceStart, t.yieldedTime = time.Now(), 0

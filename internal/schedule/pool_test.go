@@ -125,20 +125,20 @@ func runSlices(task *Task, count int) time.Duration {
 func TestOnlyLongScansPauseOnAContendedMachine(t *testing.T) {
 	const sliceCount = 100
 	for _, test := range []struct {
-		class                      Class
-		yieldedTime, expectedPause time.Duration
+		class                                    Class
+		shortRuntime, yieldedTime, expectedPause time.Duration
 	}{
-		{NewQuery, timeSlice / 2, 0},
-		{NewQuery, 2 * timeSlice, 12 * timeSlice},
-		{Continuation, time.Second, maxPause},
-		{Build, timeSlice, 0},
+		{NewQuery, longRuntime, timeSlice / 2, 0},
+		{NewQuery, longRuntime, 2 * timeSlice, 12 * timeSlice},
+		{Continuation, starvedRuntime, time.Second, maxPause},
+		{Build, longRuntime, timeSlice, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := NewPool(1)
 			pool.yieldThread = func() { time.Sleep(test.yieldedTime) }
 			task := mustStart(t, pool, test.class)
 			defer task.Finish()
-			const shortCount = int(longRuntime / timeSlice)
+			shortCount := int(test.shortRuntime / timeSlice)
 			if elapsed := runSlices(task, shortCount); elapsed != time.Duration(shortCount)*(timeSlice+test.yieldedTime) || task.IsStarved() {
 				t.Errorf("%+v: the first %d slices took %v, and IsStarved is %v", test, shortCount, elapsed, task.IsStarved())
 			}

@@ -252,3 +252,24 @@ func TestPagesAreCappedInBytes(t *testing.T) {
 		}
 	})
 }
+
+// A page that scans over 16,384 rows is fetched in slices. The large rows exceed one slice's share of the bytes.
+func TestSparsePagesAreCompleteAndCappedInBytes(t *testing.T) {
+	runScenario(t, newOptions(3), func(h *harness) {
+		const matchCount, rowsPerMatch, largeCount = 100, 400, 30
+		for number := range matchCount {
+			body, rowTime := "needle", time.Now().Add(time.Duration(number))
+			if number < largeCount {
+				body += strings.Repeat(" ", 600_000)
+			}
+			h.appendLines(0, append(slices.Repeat([]string{formatRow(-1, 0, rowTime, "other")}, rowsPerMatch), formatRow(number, 0, rowTime, body))...)
+		}
+		for order, expectedCount := range map[client.Order]int{client.Ascending: 28, client.Descending: matchCount - largeCount + 28} {
+			p := h.startQuery(1, client.Query{Query: `"eedl"`, Order: order})
+			if count, scannedCount := len(p.rows), p.page.Stats.RowsScanned; count != expectedCount || scannedCount < matchCount*rowsPerMatch {
+				h.Fatalf("first page has %d rows of %d scanned, expected %d of at least %d", count, scannedCount, expectedCount, matchCount*rowsPerMatch)
+			}
+			p.readToEnd(2).expectNumbers(getSequence(0, matchCount))
+		}
+	})
+}
