@@ -12,6 +12,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Chaos runs](chaos.md)
 - [The promise checker](checker.md)
 - [Export](export.md)
+- [The final comparison](final-comparison.md)
 - [One group at its full rate](hot-group.md)
 - [Isolating intake from queries](intake-isolation.md)
 - [Loki API](loki.md)

@@ -81,4 +81,30 @@ A lookup's scan returns up to 64 rows with their keys. That was not timed alone;
 What remains of a 4.7 ms lookup, in medians of 41: 0.9 for the leader's generation and the frontiers, 0.7 for the scan's round
 trip, 1.0 to 1.4 at the slowest replica, and 1.3 for HTTP and the client. The peer needs neither of the first two.
 
-Not tried: decoding the blocks of a sparse page in parallel, and scanning while the leader is read.
+## The slowest continuations
+
+On 30 nodes, continuation p99 was 37 to 45 ms against a target of 25. A log of every page's rounds and fetch showed that rounds,
+connections and the generator were not the cause. Outside bursts of other work on the machine, the slowest pages were those of
+sparse filters, whose fetch read 40 to 120 blocks in sequence at one replica in 20 to 30 ms. A profile of fetches was flat. These
+pages also run for over 2 ms, so on a contended core they paused as long scans, for up to 20 ms at a time.
+
+A page is now fetched in up to 8 concurrent slices, one per 8,192 scanned rows and at most one per core, and a continuation pauses
+only after 20 ms of run time. The slices go to the same replica, so no block is cached twice. They cost a call each, and count as
+waiting tasks of a congested replica.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Slices, one per 12 scanned blocks, and the later pause; one simultaneous pair | Fetch of a sparse page from parts, p50 and p90, ms | 10.6, 22.6 | 5.8, 12.7 |
+| | Continuation p99, ms | 37.0 | 24.7 |
+| The later pause alone; one simultaneous pair on 16 contended cores | Continuation p99, ms | 87.5 | 52.8 |
+| | First page p99, ms | 101 | **134** |
+| The final form of both; three alternating runs on a dedicated VM | Continuation p99, ms | 49.5, 85.1, 26.9 | 19.7, 38.2, 17.2 |
+| | CPU per row, µs, which shows the host's state | 43.0, 45.6, 30.6 | 31.7, 44.6, 28.8 |
+
+The host had a fast and a slow state, so compare runs of equal CPU per row: 26.9 against 17.2 and 19.7, and 49.5 and 85.1 against 38.2.
+Slices were not timed alone. They follow rows instead of blocks because late parts and journal runs count as blocks too, and
+because pages of 14 to 19 blocks remained among the slowest.
+
+Caching a block's columns on its ninth sparse fetch instead of its second was built, but its one run overloaded the machine and
+showed nothing. Not tried: scanning a part's blocks in parallel, which is most of a first page with a word, and scanning while the
+leader is read. At about 0.5 ms, the latter would not close the gap of 1 to 2 ms to the targets against the peer.
