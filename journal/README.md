@@ -11,6 +11,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Fourteen days in the catalog](catalog-pages.md)
 - [Chaos runs](chaos.md)
 - [The promise checker](checker.md)
+- [Copies of a batch in counts and retries](counts-and-keys.md)
 - [Export](export.md)
 - [The final comparison](final-comparison.md)
 - [One group at its full rate](hot-group.md)
@@ -26,6 +27,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Regular expressions and text search](regex.md)
 - [Rotation and shard counts](rotation.md)
 - [Row JSON](row-json.md)
+- [Reaching 900 nodes](scale.md)
 - [TLS, tokens and origins](security.md)
 - [The shard protocol](shard-protocol.md)
 - [Deterministic simulation](simulation.md)

@@ -65,3 +65,14 @@ The load kept going to the faulty nodes, so about 10% of requests failed, and th
 - After the five-minute quorum loss, nodes reached their 2 GiB memory limit, and for about 35 s some queries timed out.
   Each group then has one very large journal. Append p99 was 135 ms in that interval.
 - A row with no timestamp takes the receiving node's clock, however wrong. The workload sends no such rows.
+
+## The check of the final code
+
+| Run | Result |
+| --- | --- |
+| `chaos` seeds 8, 11 and 12 with all further checks: 685 faults, 66 million rows | No violation. With one faulty node, no request failed and append p99 was 13 to 33 ms. |
+| Nine VMs for 6 minutes: power loss of one and of all, partitions, a pause, a destroyed machine; pages, counts, tails, tokens and Loki | No violation in 43 million rows. Exports and backups did not run, because `--work-dir` did not exist; that is now refused at the start. |
+| `chaos --profile quorum --quorum-loss 300s --seed 9` | No failed append and no violation, but the run failed: its restore found the disk full. |
+
+The last failure was the test's. An export started every 10 s and had no end, so 30 of them waited for the quorum and then each wrote
+minutes of rows, 44 GB in all. An export of the check now ends 5 s after its start. The full disk also cost the report of the 76-minute soak.
