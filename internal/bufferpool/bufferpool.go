@@ -25,6 +25,15 @@ func findClass(size int) (index, capacity int) {
 	return 4*shift + last>>shift, (last>>shift + 1) << shift
 }
 
+// GetCapacity returns the capacity of the slice that Get returns for size.
+func GetCapacity(size int) int {
+	if size > maxSize {
+		return size
+	}
+	_, capacity := findClass(size)
+	return capacity
+}
+
 // Get returns a slice of length size with arbitrary content. To return it with Put is optional.
 func Get(size int) []byte {
 	if size > maxSize {

@@ -115,5 +115,5 @@ func newTransportError(method, address string, cause error) error {
 }
 
 func newNoHandlerError(method, address string) error {
-	return failure.Errorf(failure.Unavailable, "method %q has no handler at %s", method, address)
+	return failure.Errorf(failure.Unavailable, "the node at %s is starting, and does not serve method %q yet", address, method)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -96,27 +97,74 @@ func TestReadFailures(t *testing.T) {
 	}
 }
 
-func TestLargeDecompressedBodiesShareABudget(t *testing.T) {
-	small, large := compress(t, "gzip", []byte("row")), compress(t, "gzip", make([]byte, MaxSize))
-	synctest.Test(t, func(t *testing.T) {
-		server := WithBudget(t.Context())
-		expectRead := func(body []byte, expected failure.Code) (release func()) {
-			t.Helper()
-			ctx, cancel := context.WithTimeout(server, time.Second)
-			defer cancel()
-			_, release, err := Read(newRequest("gzip", bytes.NewReader(body)).WithContext(ctx))
-			if failure.GetCode(err) != expected {
-				t.Fatalf("error is %v, expected the code %q", err, expected)
+func TestBodiesShareABudget(t *testing.T) {
+	plain := make([]byte, maxInitialSize-1)
+	for encoding, body := range map[string][]byte{"": plain, "gzip": compress(t, "gzip", plain)} {
+		synctest.Test(t, func(t *testing.T) {
+			server := WithBudget(t.Context())
+			read := func(encoding string, body io.Reader) (release func(), err error) {
+				ctx, cancel := context.WithTimeout(server, time.Second)
+				defer cancel()
+				_, release, err = Read(newRequest(encoding, body).WithContext(ctx))
+				return release, err
 			}
-			return release
+			// A failure returns its share, and so does the timeout at the end of each round.
+			if _, err := read("", io.MultiReader(bytes.NewReader(plain), iotest.ErrReader(io.ErrClosedPipe))); err == nil {
+				t.Fatal("a broken body was read")
+			}
+			for range 2 {
+				var releases []func()
+				release, err := read(encoding, bytes.NewReader(body))
+				for ; err == nil; release, err = read(encoding, bytes.NewReader(body)) {
+					releases = append(releases, release)
+				}
+				if expected := budgetSize / maxInitialSize; len(releases) < expected*3/4 || len(releases) > expected+1 || failure.GetCode(err) != failure.Unavailable {
+					t.Fatalf("encoding %q: error %v after %d bodies, expected a timeout after about %d", encoding, err, len(releases), expected)
+				}
+				if release, err = read("", strings.NewReader("row")); err != nil {
+					t.Fatalf("a small body waited: %v", err)
+				}
+				for _, release := range append(releases, release) {
+					release()
+				}
+			}
+			if budget := server.Value(budgetKey{}).(*Budget); budget.usedSize != 0 || budget.exempt != nil || len(budget.waiting) > 0 {
+				t.Errorf("encoding %q: unused budget is %+v", encoding, budget)
+			}
+		})
+	}
+}
+
+func TestGrowingBodiesDoNotDeadlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget Budget
+		var requests sync.WaitGroup
+		// Each body stalls at half its size until all have taken what memory they can.
+		resume := make(chan struct{})
+		half := make([]byte, 6<<20)
+		for range 24 {
+			requests.Go(func() {
+				body, release, err := budget.Read(t.Context(), io.MultiReader(bytes.NewReader(half), stalledReader(resume), bytes.NewReader(half)), -1, "")
+				if err != nil || len(body) != 2*len(half) {
+					t.Errorf("read %d bytes, error %v", len(body), err)
+					return
+				}
+				release()
+			})
 		}
-		expectRead(large[:len(large)/2], failure.InvalidRequest) // A failure returns its share.
-		expectRead(large, "")
-		expectRead(large, "")
-		release := expectRead(large, "")
-		expectRead(large, failure.Unavailable)
-		expectRead(small, "")
-		release()
-		expectRead(large, "")
+		synctest.Wait()
+		if limit := budgetSize + 2*len(half); len(budget.waiting) == 0 || budget.usedSize > limit {
+			t.Errorf("%d requests wait and %d bytes are used, expected a wait and at most %d", len(budget.waiting), budget.usedSize, limit)
+		}
+		close(resume)
+		requests.Wait()
 	})
+}
+
+// stalledReader is empty, and blocks until it is closed.
+type stalledReader chan struct{}
+
+func (r stalledReader) Read([]byte) (int, error) {
+	<-r
+	return 0, io.EOF
 }

@@ -2,17 +2,32 @@ package otlp
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"io"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/tovana/tollway/internal/api/httpbody"
+	"github.com/tovana/tollway/internal/failure"
+)
+
+const (
+	// messageTimeout is how long a client has to send its message.
+	messageTimeout = 2 * time.Minute
+	// maxStreamCount limits the calls of one connection. The client queues further ones.
+	maxStreamCount = 256
+	// maxReadSize bounds the bytes that gRPC buffers for one read, and so the bytes of a message per round trip.
+	maxReadSize = 1 << 20
 )
 
 // NewGRPCServer returns a server with the OTLP logs, metrics and trace services. Interceptors in options run as
@@ -20,47 +35,87 @@ import (
 func NewGRPCServer(appender Appender, options ...grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(rawCodec{encoding.GetCodecV2(proto.Name)}),
-		grpc.MaxRecvMsgSize(httpbody.MaxSize),
+		// A dynamic window would let each call that waits for memory buffer up to 16 MiB. A read extends the window.
+		grpc.StaticStreamWindowSize(httpbody.UnbudgetedSize),
+		grpc.StaticConnWindowSize(maxStreamCount * httpbody.UnbudgetedSize),
+		grpc.MaxConcurrentStreams(maxStreamCount),
 	}, options...)...)
+	budget := new(httpbody.Budget)
 	for _, s := range signals {
-		methods := []grpc.MethodDesc{{MethodName: "Export", Handler: s.newGRPCHandler(appender)}}
+		methods := []grpc.MethodDesc{{MethodName: "Export", Handler: s.newGRPCHandler(appender, budget)}}
 		server.RegisterService(&grpc.ServiceDesc{ServiceName: s.grpcService, Methods: methods}, nil)
 	}
 	return server
 }
 
-func (s *signal) newGRPCHandler(appender Appender) grpc.MethodHandler {
+func (s *signal) newGRPCHandler(appender Appender, budget *httpbody.Budget) grpc.MethodHandler {
 	info := &grpc.UnaryServerInfo{FullMethod: "/" + s.grpcService + "/Export"}
-	return func(_ any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		var request rawRequest
-		if err := receive(&request); err != nil {
-			return nil, err
+	export := func(ctx context.Context, _ any) (any, error) {
+		body, release, err := readMessage(ctx, budget)
+		if err != nil {
+			return nil, GetStatus(err).Err()
 		}
-		defer request.Free()
-		export := func(ctx context.Context, _ any) (any, error) {
-			var idempotencyKey string
-			if values := metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader); len(values) > 0 {
-				idempotencyKey = values[0]
-			}
-			result, err := appender.Append(ctx, idempotencyKey, request.ReadOnlyData(), s.decodeProtobuf)
-			if err != nil {
-				return nil, GetStatus(err).Err()
-			}
-			return rawResponse(encodeProtobufResponse(result)), nil
+		defer release()
+		var idempotencyKey string
+		if values := metadata.ValueFromIncomingContext(ctx, idempotencyKeyHeader); len(values) > 0 {
+			idempotencyKey = values[0]
 		}
+		result, err := appender.Append(ctx, idempotencyKey, body, s.decodeProtobuf)
+		if err != nil {
+			return nil, GetStatus(err).Err()
+		}
+		return rawResponse(encodeProtobufResponse(result)), nil
+	}
+	return func(_ any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 		if interceptor == nil {
-			return export(ctx, &request)
+			return export(ctx, nil)
 		}
-		return interceptor(ctx, &request, info, export)
+		return interceptor(ctx, nil, info, export)
 	}
 }
 
-type (
-	rawRequest  struct{ mem.Buffer }
-	rawResponse []byte
-)
+// transportStream has the methods of gRPC's stream that its own receive function uses. That function buffers and
+// decompresses a whole message before a handler can see its size. The interface is not part of gRPC's stable API.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(size int) (mem.BufferSlice, error)
+	RecvCompress() string
+	WriteStatus(*status.Status) error
+}
 
-// rawCodec passes rawRequest and rawResponse through as bytes, and other messages to the embedded codec.
+// readMessage returns the call's decompressed request, like httpbody.Read.
+func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, release func(), err error) {
+	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	defer time.AfterFunc(messageTimeout, func() {
+		// This ends ctx and the read. It fails only if the call has already ended.
+		_ = stream.WriteStatus(status.Newf(codes.Unavailable, "read request: message was not received within %v", messageTimeout))
+	}).Stop()
+	var header [5]byte // a flag for compression, and the size
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return nil, nil, failure.Errorf(failure.Unavailable, "read message header: %w", err)
+	}
+	size, compression := int64(binary.BigEndian.Uint32(header[1:])), ""
+	if header[0] != 0 {
+		compression = stream.RecvCompress()
+	}
+	return budget.Read(ctx, io.LimitReader(streamReader{stream}, size), size, compression)
+}
+
+// streamReader fills each buffer up to maxReadSize, so it must not be read beyond the end of the message.
+type streamReader struct{ stream transportStream }
+
+func (r streamReader) Read(buffer []byte) (int, error) {
+	data, err := r.stream.Read(min(len(buffer), maxReadSize))
+	defer data.Free()
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data.CopyTo(buffer), err
+}
+
+type rawResponse []byte
+
+// rawCodec passes a rawResponse through as bytes, and other messages to the embedded codec.
 type rawCodec struct{ encoding.CodecV2 }
 
 func (c rawCodec) Marshal(message any) (mem.BufferSlice, error) {
@@ -70,21 +125,13 @@ func (c rawCodec) Marshal(message any) (mem.BufferSlice, error) {
 	return c.CodecV2.Marshal(message)
 }
 
-func (c rawCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	if request, ok := message.(*rawRequest); ok {
-		request.Buffer = data.MaterializeToBuffer(mem.DefaultBufferPool())
-		return nil
-	}
-	return c.CodecV2.Unmarshal(data, message)
-}
-
 // gRPC has only a process-wide registry of compressors, which must be filled during initialization.
 func init() {
 	encoding.RegisterCompressor(compressor("gzip"))
 	encoding.RegisterCompressor(compressor("zstd"))
 }
 
-// compressor is the name of a content coding. gRPC applies the message size limit while it decompresses.
+// compressor is the name of a content coding. The server only compresses with it; see readMessage.
 type compressor string
 
 func (c compressor) Name() string { return string(c) }

@@ -2,9 +2,14 @@ package otlp
 
 import (
 	"context"
+	"math"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	collectorlogs "go.opentelemetry.io/proto/otlp/collector/logs/v1"
 	"google.golang.org/grpc"
@@ -14,8 +19,10 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tovana/tollway/internal/api/httpbody"
+	"github.com/tovana/tollway/internal/intake"
 )
 
 // startGRPC serves on a loopback port until the test ends, and returns a connection to it.
@@ -89,4 +96,73 @@ func TestGRPCRunsInterceptorsAndOtherServices(t *testing.T) {
 	requireNoError(t, err)
 	_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	requireNoError(t, err)
+}
+
+// startBufferedGRPC is startGRPC for a synctest bubble. The connection sends nothing after its first sendLimit bytes.
+func startBufferedGRPC(t *testing.T, appender Appender, sendLimit int64) (connection *grpc.ClientConn, sentSize *atomic.Int64) {
+	listener, server := bufconn.Listen(64<<10), NewGRPCServer(appender)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	sentSize = new(atomic.Int64)
+	connection, err := grpc.NewClient("passthrough:buffer", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			socket, err := listener.DialContext(ctx)
+			return limitedSocket{socket, sentSize, sendLimit}, err
+		}))
+	requireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection, sentSize
+}
+
+type limitedSocket struct {
+	net.Conn
+	sentSize *atomic.Int64
+	limit    int64
+}
+
+func (s limitedSocket) Write(data []byte) (int, error) {
+	if s.sentSize.Add(int64(len(data))) > s.limit {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}
+
+// blockedAppender accepts every request once it is closed.
+type blockedAppender chan struct{}
+
+func (a blockedAppender) Append(context.Context, string, []byte, decodeFunc) (intake.Result, error) {
+	<-a
+	return intake.Result{}, nil
+}
+
+func TestGRPCOverloadStopsClientsWithoutRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		appender, body := make(blockedAppender), wrapFields(make([]byte, 3<<20), 1)
+		connection, sentSize := startBufferedGRPC(t, appender, math.MaxInt64)
+		var calls sync.WaitGroup
+		for range 64 {
+			calls.Go(func() {
+				if _, err := exportLogs(t.Context(), connection, body); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		if size := sentSize.Load(); size < 96<<20 || size > 136<<20 {
+			t.Errorf("client has sent %d MiB of 192, expected about the budget of 128", size>>20)
+		}
+		close(appender)
+		calls.Wait()
+	})
+}
+
+func TestGRPCStalledMessageTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, _ := startBufferedGRPC(t, &fakeAppender{}, 100<<10)
+		startTime := time.Now()
+		_, err := exportLogs(t.Context(), connection, wrapFields(make([]byte, 1<<20), 1))
+		if elapsed := time.Since(startTime); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "within 2m0s") || elapsed != messageTimeout {
+			t.Errorf("error after %v is %v, expected a timeout after %v", elapsed, err, messageTimeout)
+		}
+	})
 }

@@ -1,0 +1,105 @@
+package httpbody
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// budgetSize bounds the total size of a server's body buffers, apart from those of one request.
+	budgetSize = 128 << 20
+	// UnbudgetedSize is the memory that each request gets without waiting, so that no query waits for appends.
+	UnbudgetedSize = 64 << 10
+)
+
+// Budget bounds the memory of a server's request bodies. A read waits while other bodies use it, and the transport's
+// flow control then stops the client. Buffers count as they grow, so a stalled client holds little more than it has
+// sent. Growing buffers could deadlock, so one request at a time may exceed the budget. The zero value is ready.
+type Budget struct {
+	requestCount atomic.Uint64
+
+	mutex    sync.Mutex
+	usedSize int
+	exempt   *reservation   // the one that may exceed budgetSize, or nil
+	waiting  []*reservation // oldest request first
+}
+
+type budgetKey struct{}
+
+// WithBudget returns the base context of an HTTP server. Its requests share one Budget.
+func WithBudget(ctx context.Context) context.Context {
+	return context.WithValue(ctx, budgetKey{}, new(Budget))
+}
+
+// reservation is one request's share of a budget.
+type reservation struct {
+	budget        *Budget
+	requestNumber uint64
+	// The budget's mutex guards the rest.
+	size, requestedSize int
+	granted             chan struct{}
+}
+
+// grow waits until size more bytes are reserved. The caller must call release even after an error.
+func (r *reservation) grow(ctx context.Context, size int) error {
+	if size <= UnbudgetedSize {
+		return nil
+	}
+	b, granted := r.budget, make(chan struct{})
+	b.mutex.Lock()
+	r.requestedSize, r.granted = size, granted
+	index, _ := slices.BinarySearchFunc(b.waiting, r, func(x, y *reservation) int { return cmp.Compare(x.requestNumber, y.requestNumber) })
+	if b.exempt == r {
+		index = 0 // The older requests wait for this one.
+	}
+	b.waiting = slices.Insert(b.waiting, index, r)
+	b.grantLocked()
+	b.mutex.Unlock()
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// shrink reverses a call of grow with the same size.
+func (r *reservation) shrink(size int) {
+	if b := r.budget; size > UnbudgetedSize {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		r.size, b.usedSize = r.size-size, b.usedSize-size
+		b.grantLocked()
+	}
+}
+
+func (r *reservation) release() {
+	b := r.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if r.requestedSize > 0 {
+		b.waiting = slices.DeleteFunc(b.waiting, func(other *reservation) bool { return other == r })
+	}
+	if b.usedSize -= r.size; b.exempt == r {
+		b.exempt = nil
+	}
+	b.grantLocked()
+}
+
+func (b *Budget) grantLocked() {
+	for len(b.waiting) > 0 {
+		next := b.waiting[0]
+		if b.usedSize+next.requestedSize > budgetSize {
+			if b.exempt = cmp.Or(b.exempt, next); b.exempt != next {
+				return
+			}
+		}
+		b.usedSize += next.requestedSize
+		next.size, next.requestedSize = next.size+next.requestedSize, 0
+		close(next.granted)
+		b.waiting = slices.Delete(b.waiting, 0, 1)
+	}
+}
