@@ -168,10 +168,11 @@ func isNumberKind(kind row.Kind) bool {
 func (c *Column) Decode(encoded []byte, kind row.Kind, valueCount int) bool {
 	d := NewDecoder(encoded)
 	defer d.Release()
-	return c.read(d, kind, valueCount) && d.IsComplete()
+	return c.readCodes(d, kind, valueCount) && c.readEntries(d) && d.IsComplete()
 }
 
-func (c *Column) read(d *Decoder, kind row.Kind, valueCount int) bool {
+// readCodes reads what precedes the entries.
+func (c *Column) readCodes(d *Decoder, kind row.Kind, valueCount int) bool {
 	c.reset(kind)
 	c.representation, c.EntryCount = d.ReadCount(entriesRelative), d.ReadCount(valueCount)
 	c.IsDictionary = c.EntryCount < valueCount
@@ -179,11 +180,14 @@ func (c *Column) read(d *Decoder, kind row.Kind, valueCount int) bool {
 		c.representation == entriesRelative && (kind != row.KindTime || c.IsDictionary) {
 		return false
 	}
-	if c.IsDictionary {
-		if d.readPacked(&c.codes, valueCount); slices.ContainsFunc(c.codes.groups, func(group packedGroup) bool { return group.width > maxCodeWidth }) {
-			return false
-		}
+	if !c.IsDictionary {
+		return true
 	}
+	d.readPacked(&c.codes, valueCount)
+	return !slices.ContainsFunc(c.codes.groups, func(group packedGroup) bool { return group.width > maxCodeWidth })
+}
+
+func (c *Column) readEntries(d *Decoder) bool {
 	switch c.representation {
 	case entriesSized, entriesTerminated:
 		return c.readBytes(d)
@@ -191,7 +195,7 @@ func (c *Column) read(d *Decoder, kind row.Kind, valueCount int) bool {
 		if c.templates == nil {
 			c.templates = new(templateTable)
 		}
-		return kind == row.KindString && c.templates.read(d, c.EntryCount)
+		return c.Kind == row.KindString && c.templates.read(d, c.EntryCount)
 	default:
 		d.readPacked(&c.numbers, c.EntryCount)
 		return !d.Failed

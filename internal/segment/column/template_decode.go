@@ -3,6 +3,7 @@ package column
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -18,6 +19,7 @@ type templateTable struct {
 	// summaries is indexed by template.
 	summaries []templateSummary
 	pieces    []templatePiece
+	bases     []uint64
 	entries   []templateEntry
 	bits      bitString
 }
@@ -26,14 +28,13 @@ type templateTable struct {
 type templateEntry struct{ code, position uint32 }
 
 type templateSummary struct {
-	firstPiece, bitCount uint32
+	firstPiece, firstBase, bitCount uint32
 	// formats has the bit 1<<format of each variable.
 	formats uint32
 }
 
 // templatePiece is a literal of a template with the slot that follows it.
 type templatePiece struct {
-	base uint64
 	// end is the offset of the literal's end in the templates' data. format is 0 in the last piece.
 	end                 uint32
 	format, width, mode byte
@@ -41,21 +42,22 @@ type templatePiece struct {
 
 func (t *templateTable) getMemorySize() int {
 	return t.column.GetMemorySize() + t.texts.GetMemorySize() + t.repeated.getMemorySize() +
-		12*cap(t.summaries) + 16*cap(t.pieces) + 8*cap(t.entries) + cap(t.bits)
+		16*cap(t.summaries) + 8*(cap(t.pieces)+cap(t.bases)+cap(t.entries)) + cap(t.bits)
 }
 
 // read reads what appendTemplated wrote. It reports whether that is well formed.
 func (t *templateTable) read(d *Decoder, entryCount int) bool {
-	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.read(d, row.KindString, entryCount) {
+	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.readCodes(d, row.KindString, entryCount) {
 		return false
 	}
+	t.column.data, t.column.terminatorSize = d.readByteStreamInto(t.column.data), 1
 	if t.texts.representation, t.texts.EntryCount = entriesTerminated, d.ReadCount(MaxStreamSize/minTextVariableSize); !t.texts.readBytes(d) {
 		return false
 	}
 	if t.repeatedCount = uint32(d.ReadCount(MaxStreamSize / 2)); t.repeatedCount > 0 {
 		d.readPacked(&t.repeated, int(t.repeatedCount))
 	}
-	if !t.splitTemplates(d, d.readPlane(d.ReadCount(len(t.column.data)))) || d.Failed {
+	if descriptors := d.readPlane(d.ReadCount(len(t.column.data))); d.Failed || !t.splitTemplates(d, descriptors) || d.Failed {
 		return false
 	}
 	bitCount := t.locateEntries(entryCount)
@@ -84,40 +86,77 @@ func (t *templateTable) locateEntries(entryCount int) (bitCount uint64) {
 	return bitCount
 }
 
-// splitTemplates sets t.summaries and t.pieces, and reads the bases. It reports whether every variable is a whole word
-// with a valid format and descriptor. Its loop has few branches, because they would be unpredictable.
+// splitTemplates sets t.summaries, t.pieces and the offsets of the templates, and reads the bases. It reports whether
+// every variable is a whole word with a valid format and descriptor.
 func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
-	data := t.column.data
-	if bytes.Count(data, []byte{variableMarker}) != len(descriptors) {
+	data, templateCount := t.column.data, t.column.EntryCount
+	if bytes.Count(data, []byte{variableMarker}) != len(descriptors) || bytes.Count(data, []byte{0}) != templateCount || data[len(data)-1] != 0 {
 		return false
 	}
-	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+t.column.EntryCount), resize(t.summaries, t.column.EntryCount)
-	pieces, offsets, pieceIndex := t.pieces, t.column.offsets, 0
-	var allFormats, allModes, defects uint32
-	marker := findMarker(data, 0)
-	for code := range t.summaries {
-		summary, end := templateSummary{firstPiece: uint32(pieceIndex)}, int(offsets[code+1])-1
-		for ; marker < end; marker, pieceIndex = findMarker(data, marker+1), pieceIndex+1 {
-			around, descriptor, piece := data[marker:marker+3:marker+3], descriptors[pieceIndex-code], &pieces[pieceIndex]
-			piece.base, piece.end, piece.format, piece.width, piece.mode = 0, uint32(marker), around[1], descriptor%modeStep, descriptor/modeStep
-			defects |= uint32(around[1]>>5|byteProperties[data[max(marker, 1)-1]]|byteProperties[around[2]]) | countTrue(around[2] == variableMarker)
-			summary.bitCount, summary.formats, allModes = summary.bitCount+uint32(piece.width), summary.formats|1<<(around[1]%32), allModes|1<<(piece.mode%4)
-		}
-		last := &pieces[pieceIndex]
-		last.end, last.format, last.mode, t.summaries[code], allFormats, pieceIndex = uint32(end), 0, modePlain, summary, allFormats|summary.formats, pieceIndex+1
+	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+templateCount), resize(t.summaries, templateCount)
+	t.column.offsets = resize(t.column.offsets, templateCount+1)
+	locatePieces(t.pieces, data)
+	flags, baseCount := t.describePieces(descriptors)
+	t.bases = resize(t.bases, int(baseCount))
+	for index := range t.bases {
+		t.bases[index] = d.ReadUvarint()
 	}
-	for index := range pieces {
-		if pieces[index].mode == modeBased {
-			pieces[index].base = d.ReadUvarint()
-		}
+	validFlags := uint64(1<<formatDecimal | hexFormats | flagMode<<modePlain | flagMode<<modeBased)
+	if t.repeatedCount > 0 {
+		validFlags |= flagMode << modeIndirect
 	}
-	return defects == 0 && allModes < 1<<modeCount && allFormats&^(1<<formatDecimal|1<<formatText|hexFormats) == 0 &&
-		(t.repeatedCount > 0 || allModes&(1<<modeIndirect) == 0) && (t.texts.EntryCount > 0 || allFormats&(1<<formatText) == 0)
+	if t.texts.EntryCount > 0 {
+		validFlags |= 1 << formatText
+	}
+	return flags&^validFlags == 0
 }
 
-// findMarker returns the offset of the first variableMarker from start on, or at least len(data).
-func findMarker(data []byte, start int) int {
-	return start + bytes.IndexByte(data[start:], variableMarker)&(2*MaxStreamSize-1)
+// locatePieces resets pieces, one for each terminator and variableMarker of data, which has decodeMargin spare bytes.
+func locatePieces(pieces []templatePiece, data []byte) {
+	pieceIndex := 0
+	for start := 0; start < len(data); start += 64 {
+		chunk := (*[64]byte)(data[start : start+64])
+		mask := findDelimiters(chunk[0:]) | findDelimiters(chunk[8:])<<8 | findDelimiters(chunk[16:])<<16 | findDelimiters(chunk[24:])<<24 |
+			findDelimiters(chunk[32:])<<32 | findDelimiters(chunk[40:])<<40 | findDelimiters(chunk[48:])<<48 | findDelimiters(chunk[56:])<<56
+		for ; mask != 0 && pieceIndex < len(pieces); mask, pieceIndex = mask&(mask-1), pieceIndex+1 {
+			pieces[pieceIndex] = templatePiece{end: uint32(start + bits.TrailingZeros64(mask))}
+		}
+	}
+}
+
+// findDelimiters returns one bit for each of the first eight bytes of text, which is set if the byte is 0 or 1.
+func findDelimiters(text []byte) uint64 {
+	chunk := binary.LittleEndian.Uint64(text)
+	return (^(chunk&(lowBits*0x7E) + lowBits*0x7F | chunk) & highBits) * 0x0002040810204081 >> 56
+}
+
+// Flags of describePieces, above the bit 1<<format of each format.
+const (
+	flagMode           = 1 << 32 // shifted left by the mode
+	flagMalformedShift = 40
+)
+
+// describePieces completes the located pieces, and sets t.summaries and the offsets of the templates. It returns the
+// union of the slots' flags, and the number of bases.
+func (t *templateTable) describePieces(descriptors []byte) (flags uint64, baseCount uint32) {
+	data, pieces, code := t.column.data, t.pieces, 0
+	var summary templateSummary
+	for index := range pieces {
+		piece := &pieces[index]
+		end := int(piece.end)
+		if data[end] == 0 {
+			t.summaries[code], t.column.offsets[code+1], code = summary, uint32(end+1), code+1
+			flags, summary = flags|uint64(summary.formats), templateSummary{firstPiece: uint32(index + 1), firstBase: baseCount}
+			continue
+		}
+		around, descriptor := data[end:end+3:end+3], descriptors[index-code]
+		format, mode := around[1], descriptor/modeStep
+		piece.format, piece.width, piece.mode = format, descriptor-mode*modeStep, mode
+		defects := uint32(format>>5|byteProperties[data[max(end, 1)-1]]|byteProperties[around[2]]) | countTrue(around[2] == variableMarker)
+		flags, baseCount = flags|uint64(defects)<<flagMalformedShift|flagMode<<(mode%4), baseCount+uint32(mode&modeBased)
+		summary.bitCount, summary.formats = summary.bitCount+uint32(piece.width), summary.formats|1<<(format%32)
+	}
+	return flags, baseCount
 }
 
 // appendEntry appends the string at entryIndex, or nothing if that is malformed and far above row.MaxRowSize.
@@ -141,6 +180,7 @@ func (t *templateTable) appendEntry(dst []byte, entryIndex uint32) []byte {
 func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (length, wordsLength int) {
 	code, position := t.entries[entryIndex].code, t.entries[entryIndex].position
 	templates, start, pieces := t.column.data[:cap(t.column.data)], int(t.column.offsets[code]), t.pieces[t.summaries[code].firstPiece:]
+	baseIndex := t.summaries[code].firstBase
 	for pieceIndex := range pieces {
 		piece := &pieces[pieceIndex]
 		size := int(piece.end) - start
@@ -151,8 +191,12 @@ func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (lengt
 		if length += size; piece.format == 0 {
 			break
 		}
-		number := piece.base + t.bits.getBits(position, uint32(piece.width))
-		if start, position = int(piece.end)+2, position+uint32(piece.width); piece.mode == modeIndirect {
+		number := t.bits.getBits(position, uint32(piece.width))
+		switch start, position = int(piece.end)+2, position+uint32(piece.width); piece.mode {
+		case modePlain:
+		case modeBased:
+			number, baseIndex = number+t.bases[baseIndex], baseIndex+1
+		default:
 			number = t.repeated.getNumber(min(uint32(number), t.repeatedCount-1))
 		}
 		digits := (*[maxNumberDigits]byte)(output[length : length+maxNumberDigits : length+maxNumberDigits])
