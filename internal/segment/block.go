@@ -67,25 +67,42 @@ func decodeBlock(encoded []byte, f *frame, d *dictionary, reused *block) *block 
 		return nil
 	}
 	b.originCodes, b.indexes = resize(reused.originCodes, rowCount), resize(reused.indexes, rowCount)
-	for rowIndex, code := range decoder.ReadPacked(rowCount) {
-		if code >= uint64(len(d.origins)) {
-			return nil
-		}
-		b.originCodes[rowIndex] = uint16(code)
-	}
-	previousIndexes := make([]uint32, len(d.origins))
-	for rowIndex, zigzag := range decoder.ReadPacked(rowCount) {
-		previous := &previousIndexes[b.originCodes[rowIndex]]
-		*previous += uint32(zigzag>>1 ^ -(zigzag & 1))
-		if b.indexes[rowIndex] = *previous; *previous >= row.MaxRequestRows {
-			return nil
-		}
-	}
-	if !decoder.IsComplete() {
+	if !narrowCodes(b.originCodes, decoder.ReadPacked(rowCount), len(d.origins)) ||
+		!sumIndexes(b.indexes, decoder.ReadPacked(rowCount), b.originCodes, make([]uint32, len(d.origins))) || !decoder.IsComplete() {
 		return nil
 	}
 	b.decoded = make([]cacheSlot[column.Column], len(b.columns))
 	return b
+}
+
+// narrowCodes copies stored to codes. It reports whether stored has as many elements, and all are below limit.
+func narrowCodes(codes []uint16, stored []uint64, limit int) bool {
+	if len(stored) != len(codes) {
+		return false
+	}
+	for index, code := range stored {
+		if code >= uint64(limit) {
+			return false
+		}
+		codes[index] = uint16(code)
+	}
+	return true
+}
+
+// sumIndexes sets indexes from the zigzag differences within each origin, and reports whether they are valid.
+// previousIndexes has a zero for each origin.
+func sumIndexes(indexes []uint32, zigzags []uint64, originCodes []uint16, previousIndexes []uint32) bool {
+	if len(zigzags) != len(indexes) || len(originCodes) != len(indexes) {
+		return false
+	}
+	for rowIndex, zigzag := range zigzags {
+		previous := &previousIndexes[originCodes[rowIndex]]
+		index := *previous + uint32(zigzag>>1^-(zigzag&1))
+		if *previous, indexes[rowIndex] = index, index; index >= row.MaxRequestRows {
+			return false
+		}
+	}
+	return true
 }
 
 // getMemorySize returns the number of bytes that the block occupies without its decoded columns.

@@ -32,24 +32,21 @@ type columnLayout struct{ fieldIndex, valueCount uint32 }
 // build computes the layout of rows with the shape codes. It reports whether the codes are valid for table.
 func (l *layout) build(shapeCodes []uint64, table *fieldTable) bool {
 	*l = layout{rows: resize(l.rows, len(shapeCodes)), shapes: l.shapes[:0], columns: l.columns[:0]}
-	shapeNumbers := make([]uint16, len(table.shapeFields)) // index plus 1
-	for rowIndex, code := range shapeCodes {
-		if code >= uint64(len(shapeNumbers)) {
+	// nextRows has, for each shape code, the layout of its next row. The rank of an unused shape is 0.
+	nextRows := make([]rowLayout, len(table.shapeFields))
+	for rowIndex := 0; rowIndex < len(shapeCodes); rowIndex += 1 + rankRows(l.rows[rowIndex+1:], shapeCodes[rowIndex+1:], nextRows) {
+		code, shapeIndex := shapeCodes[rowIndex], uint16(len(l.shapes))
+		if code >= uint64(len(nextRows)) {
 			return false
 		}
-		if shapeNumbers[code] == 0 {
-			l.shapes = append(l.shapes, shapeLayout{code: uint32(code)})
-			l.runCount += len(table.shapeFields[code])
-			shapeNumbers[code] = uint16(len(l.shapes))
-		}
-		shape := &l.shapes[shapeNumbers[code]-1]
-		l.rows[rowIndex] = rowLayout{shapeNumbers[code] - 1, uint16(shape.rowCount)}
-		shape.rowCount++
+		l.rows[rowIndex], nextRows[code] = rowLayout{shapeIndex, 0}, rowLayout{shapeIndex, 1}
+		l.shapes, l.runCount = append(l.shapes, shapeLayout{code: uint32(code)}), l.runCount+len(table.shapeFields[code])
 	}
 	columnNumbers := make([]uint32, len(table.fields)) // index plus 1
 	runs := make([]valueRun, l.runCount)
 	for index := range l.shapes {
 		shape := &l.shapes[index]
+		shape.rowCount = uint32(nextRows[shape.code].rank)
 		fieldIndexes := table.shapeFields[shape.code]
 		if l.valueCount += len(fieldIndexes) * int(shape.rowCount); l.valueCount > maxBlockValues {
 			return false
@@ -66,4 +63,20 @@ func (l *layout) build(shapeCodes []uint64, table *fieldTable) bool {
 		}
 	}
 	return true
+}
+
+// rankRows sets rows until it meets an unused or invalid shape code, and returns their count. It is not inlined, so
+// that its state stays in registers.
+//
+//go:noinline
+func rankRows(rows []rowLayout, shapeCodes []uint64, nextRows []rowLayout) int {
+	rows = rows[:len(shapeCodes)]
+	for rowIndex, code := range shapeCodes {
+		if code >= uint64(len(nextRows)) || nextRows[code].rank == 0 {
+			return rowIndex
+		}
+		next := nextRows[code]
+		rows[rowIndex], nextRows[code].rank = next, next.rank+1
+	}
+	return len(shapeCodes)
 }

@@ -154,25 +154,39 @@ func (d *Decoder) ReadPacked(count int) []uint64 {
 	return d.integers
 }
 
-// unpackGroup is getNumber for each number of one group. One load serves as many numbers as fit in loadedBitCount.
+// unpackGroup is getNumber for each number of one group. A group starts at a whole byte, and so does every eighth
+// number. One load serves as many numbers as it can hold.
 func (p *packedStream) unpackGroup(groupIndex int, numbers []uint64) {
-	const loadedBitCount = 56
 	group := p.groups[groupIndex]
 	base, divisor, position, width, mask := group.base, p.divisor, group.start, group.width, uint64(1)<<group.width-1
-	index := 0
-	for ; width <= loadedBitCount/4 && index+4 <= len(numbers); index, position = index+4, position+4*width {
-		word, target := p.bits.loadBits(position), numbers[index:index+4:index+4]
-		target[0], word = base+divisor*(word&mask), word>>(width%64)
-		target[1], word = base+divisor*(word&mask), word>>(width%64)
-		target[2], word = base+divisor*(word&mask), word>>(width%64)
-		target[3] = base + divisor*(word&mask)
+	switch {
+	case width <= 8:
+		for ; len(numbers) >= 8; numbers, position = numbers[8:], position+8*width {
+			word := p.bits.loadBits(position)
+			unpackFour((*[4]uint64)(numbers), word, base, divisor, mask, width)
+			unpackFour((*[4]uint64)(numbers[4:]), word>>(4*width%64), base, divisor, mask, width)
+		}
+	case width <= 16:
+		for ; len(numbers) >= 4; numbers, position = numbers[4:], position+4*width {
+			unpackFour((*[4]uint64)(numbers), p.bits.loadBits(position), base, divisor, mask, width)
+		}
+	case width <= 28:
+		for ; len(numbers) >= 2; numbers, position = numbers[2:], position+2*width {
+			word := p.bits.loadBits(position)
+			numbers[0], numbers[1] = base+divisor*(word&mask), base+divisor*(word>>(width%64)&mask)
+		}
 	}
-	for ; width <= loadedBitCount && index < len(numbers); index, position = index+1, position+width {
-		numbers[index] = base + divisor*(p.bits.loadBits(position)&mask)
+	for index := range numbers {
+		numbers[index], position = base+divisor*p.bits.getBits(position, width), position+width
 	}
-	for ; index < len(numbers); index, position = index+1, position+width {
-		numbers[index] = base + divisor*p.bits.getBits(position, width)
-	}
+}
+
+func unpackFour(numbers *[4]uint64, word, base, divisor, mask uint64, width uint32) {
+	numbers[0] = base + divisor*(word&mask)
+	word >>= width % 64
+	numbers[1] = base + divisor*(word&mask)
+	word >>= width % 64
+	numbers[2], numbers[3] = base+divisor*(word&mask), base+divisor*(word>>(width%64)&mask)
 }
 
 // fillBytes sets every byte of data, which is not empty, to value.
