@@ -16,10 +16,8 @@ import (
 )
 
 const (
-	frameBits = 20
-	frameMask = 1<<frameBits - 1
-	// MaxFrameCount is the number of frames that an index can distinguish.
-	MaxFrameCount   = frameMask
+	frameBits       = 20
+	frameMask       = 1<<frameBits - 1
 	pairsPerPage    = 1024
 	recentPairCount = 1 << 15
 	pacingInterval  = 1 << 14
