@@ -107,9 +107,15 @@ func (s substring) matchesText(text []byte) bool {
 	return bytes.Contains(text, s)
 }
 
+// minVectorSearchLength is the length of text from which a call of skipNonCandidates saves more than it costs.
+const minVectorSearchLength = 64
+
 // findCandidate returns the next offset at which needle may occur in text, ignoring ASCII case, or -1. It compares the
 // first, middle and last byte of needle at eight offsets at a time.
 func findCandidate(text, needle []byte, offset int) int {
+	if len(text)-offset >= minVectorSearchLength {
+		offset = skipNonCandidates(text, needle, offset)
+	}
 	middleIndex, lastIndex := len(needle)/2, len(needle)-1
 	first, middle, last := lowBits*uint64(needle[0]), lowBits*uint64(needle[middleIndex]), lowBits*uint64(needle[lastIndex])
 	// The last chunk ends with the text, and overlaps the previous one.
