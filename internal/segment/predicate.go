@@ -36,6 +36,10 @@ type predicateMatcher struct {
 	hasOwnField bool
 	// originVerdicts and sharedVerdicts are indexed by code. They are empty if no shared record can match.
 	originVerdicts, sharedVerdicts []verdict
+	// originRowCount counts the rows given to selectOrigins. Once they are as many as the origins, it tests all of those,
+	// and verdictUnion has the bits of their verdicts.
+	originRowCount int
+	verdictUnion   verdict
 
 	block *block
 	// rowCount counts the rows of block that have been given to the matcher.
@@ -67,26 +71,32 @@ func (m *predicateMatcher) selectBlockRows(reader *partReader, rows []uint16, ex
 			return m.selectColumnValues(reader, rows, expected), nil
 		}
 	}
-	switch {
-	case len(m.originVerdicts) > 0:
-		reader.pacer.AddWork(2 * len(rows))
-		originCodes, verdicts, expectedVerdict := reader.block.originCodes, m.originVerdicts, newVerdict(expected)
-		if len(verdicts) <= len(rows) {
-			for code := range verdicts {
-				m.matchesOrigin(reader, uint16(code))
-			}
-		} else {
-			for _, rowIndex := range rows {
-				if code := originCodes[rowIndex]; verdicts[code] == verdictUnknown {
-					m.testOrigin(reader, code)
-				}
-			}
-		}
-		return keepRows(rows, func(rowIndex uint16) bool { return verdicts[originCodes[rowIndex]] == expectedVerdict }), nil
-	case expected:
+	if len(m.originVerdicts) > 0 {
+		return m.selectOrigins(reader, rows, newVerdict(expected)), nil
+	}
+	if expected {
 		return rows[:0], nil
 	}
 	return rows, nil
+}
+
+// selectOrigins is selectRows for rows whose verdicts are those of their origins.
+func (m *predicateMatcher) selectOrigins(reader *partReader, rows []uint16, expected verdict) []uint16 {
+	reader.pacer.AddWork(2 * len(rows))
+	originCodes, verdicts := reader.block.originCodes, m.originVerdicts
+	if m.originRowCount += len(rows); m.originRowCount < len(verdicts) {
+		for _, rowIndex := range rows {
+			m.matchesOrigin(reader, originCodes[rowIndex])
+		}
+	} else if m.verdictUnion == verdictUnknown {
+		for code := range verdicts {
+			m.verdictUnion |= newVerdict(m.matchesOrigin(reader, uint16(code)))
+		}
+	}
+	if m.verdictUnion == expected {
+		return rows
+	}
+	return keepRows(rows, func(rowIndex uint16) bool { return verdicts[originCodes[rowIndex]] == expected })
 }
 
 // selectRecords is selectRows from the records of a run of a journal.
@@ -130,7 +140,7 @@ func (m *predicateMatcher) bindDictionary(d *dictionary) {
 	if m.dictionary == d {
 		return
 	}
-	m.dictionary, m.originVerdicts = d, m.originVerdicts[:0]
+	m.dictionary, m.originVerdicts, m.originRowCount, m.verdictUnion = d, m.originVerdicts[:0], 0, verdictUnknown
 	m.hasOwnField = slices.ContainsFunc(d.fields, func(f field) bool { return f.section != row.SectionResource && m.isField(f) })
 	m.bindings.reset(filter.Field{Scope: m.Scope, Name: m.Name}, d.shapes)
 	if m.Scope == filter.ScopeNode || slices.ContainsFunc(d.sharedFields, m.isField) {
