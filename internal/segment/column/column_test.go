@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/huff0"
+
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
@@ -115,4 +117,18 @@ func FuzzColumn(f *testing.F) {
 			checkCandidates(t, c, literal, literal)
 		}
 	})
+}
+
+// Earlier writers coded planes that save less than minHuffmanSaving.
+func TestShortestHuffmanPlaneIsRead(t *testing.T) {
+	expected := append(bytes.Repeat([]byte{1}, minHuffmanLength-2), 2, 3)
+	compressed, _, err := huff0.Compress4X(expected, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	decoder := NewDecoder(row.AppendBytes(nil, compressed))
+	defer decoder.Release()
+	if actual := decoder.readPlane(len(expected)); !bytes.Equal(actual, expected) {
+		t.Errorf("plane is %v, expected %v", actual, expected)
+	}
 }

@@ -13,8 +13,10 @@ import (
 const (
 	// deltaFlag is added to the plane count of a stream that holds differences.
 	deltaFlag = 16
-	// minHuffmanLength is the plane length below which a Huffman table does not pay for itself.
+	// minHuffmanLength is the length of the shortest Huffman-coded plane that a reader accepts.
 	minHuffmanLength = 64
+	// minHuffmanSaving is the number of bytes that a Huffman table must save, because reading one takes 2 to 4 µs.
+	minHuffmanSaving = 128
 )
 
 // AppendIntegers appends a stream of numbers, whose count the decoder must know. It stores the numbers or their
@@ -90,12 +92,12 @@ func (e *Encoder) compressPlane(plane []byte) []byte {
 	if string(plane[1:]) == string(plane[:len(plane)-1]) {
 		return plane[:1]
 	}
-	if len(plane) < minHuffmanLength {
+	if len(plane) <= minHuffmanSaving {
 		return plane
 	}
 	e.huffman.Reuse, e.huffman.WantLogLess = huff0.ReusePolicyNone, 4
 	compressed, _, err := huff0.Compress4X(plane, &e.huffman)
-	if err != nil || len(compressed) >= len(plane) {
+	if err != nil || len(compressed) > len(plane)-minHuffmanSaving {
 		return plane
 	}
 	return compressed
