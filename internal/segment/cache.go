@@ -38,6 +38,8 @@ type Cache struct {
 type cacheKey struct {
 	contentHash uint64
 	header      extent
+	// filter is set for filterResults.
+	filter string
 	// owner is set instead for the value of a cacheSlot.
 	owner interface{ clearValue() }
 }

@@ -22,26 +22,32 @@ var allRowIndexes = func() (indexes [maxBlockRows]uint16) {
 	return indexes
 }()
 
-// cursor iterates over the matches of one part, or of one run of a journal, in scan order.
+// cursor iterates over the matches of one part, or of one run of a journal, in scan order. That of a section has no
+// matches itself, and adds the cursors of its runs once the merge reaches it.
 type cursor struct {
 	// bound is where the cursor's remaining rows start: an inclusive lower bound, or when descending an exclusive
-	// upper bound. If hasMatch is set, it is exact.
+	// upper bound. If hasMatch is set, it is exact, and position is that of the match.
 	bound                 row.Key
+	position              row.Position
 	hasMatch, isExhausted bool
 	sourceIndex           int
 
-	// Exactly one of part and journal is set.
+	// Exactly one of part, journal and section is set.
 	part    *Part
 	journal *runReader
+	section *sectionScan
+	// results has the current block or run at resultIndex. It is nil for a run that is not final.
+	results     *filterResults
+	resultIndex int
+	// listed holds the remaining matches of the current block, in key order, if its result is known.
+	listed []Match
 	*partScan
 }
 
-// partScan is the state of a cursor that the merge has reached.
+// partScan is the state of a cursor that has to read rows.
 type partScan struct {
 	reader    partReader
 	evaluator evaluator
-	// candidates has an element for each block, which is false if the block cannot match.
-	candidates []bool
 	// zones has the zones of a run that can match.
 	zones zoneMask
 	// blocks holds the blocks not yet entered, and rows the current block's rows not yet filtered.
@@ -95,12 +101,18 @@ func (c *cursor) raiseBound(s *scanner, minTime, maxTime int64) {
 // advance does one step of work on a cursor without a match: it opens the part, or filters one window of rows.
 func (c *cursor) advance(s *scanner) (err error) {
 	switch {
-	case c.partScan != nil:
-		err = c.filterWindow(s)
-	case c.journal != nil:
+	case c.section != nil:
+		c.section.addRunCursors(s, c.sourceIndex)
+		c.isExhausted = true
+		return nil
+	case c.partScan == nil && c.journal != nil:
 		err = c.openRun(s)
-	default:
+	case c.partScan == nil:
 		err = c.openPart(s)
+	case c.rows.isEmpty():
+		err = c.enterBlock(s)
+	default:
+		err = c.filterWindow(s)
 	}
 	if err != nil {
 		return err
@@ -110,34 +122,38 @@ func (c *cursor) advance(s *scanner) (err error) {
 	} else {
 		s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
 	}
-	if !c.isExhausted {
-		c.updateBound(s)
-	}
+	c.updateBound(s)
 	return nil
 }
 
 // openRun consults the filters first, so that a run that they rule out is not sorted.
 func (c *cursor) openRun(s *scanner) error {
+	if c.takeResult(s) {
+		return nil
+	}
 	s.pacer.AddWork(300)
 	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
 	zones, err := c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime)
-	if c.isExhausted = zones == 0; err != nil || c.isExhausted {
-		s.stats.BlocksSkipped++
+	if err != nil {
 		return err
+	}
+	if zones == 0 {
+		if s.stats.BlocksSkipped++; c.results != nil {
+			c.results.setResult(c.resultIndex, prunedResult)
+		}
+		return nil
 	}
 	c.partScan = newPartScan(s)
 	c.zones = zones
 	if err := c.journal.open(&c.reader); err != nil {
 		return err
 	}
-	s.stats.BlocksScanned++
-	c.rows = indexRange{max(c.reader.findRow(s.Range.Low), c.journal.countRowsBefore(c.journal.minTime)), c.reader.findRow(s.Range.High)}
-	return nil
+	return c.selectRange(s, c.journal.countRowsBefore(c.journal.minTime))
 }
 
 func (c *cursor) openPart(s *scanner) (err error) {
 	c.partScan = newPartScan(s)
-	c.reader, c.candidates = partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer}, make([]bool, len(c.part.blocks))
+	c.reader = partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer}
 	if c.blocks.start, err = c.reader.findBlock(s.Range.Low); err != nil {
 		return err
 	}
@@ -147,28 +163,73 @@ func (c *cursor) openPart(s *scanner) (err error) {
 	if end := c.blocks.end; end < len(c.part.blocks) && s.Range.OverlapsTimes(c.part.blocks[end].minTime, c.part.blocks[end].maxTime) {
 		c.blocks.end++
 	}
-	for blockIndex := c.blocks.start; blockIndex < c.blocks.end; blockIndex++ {
-		c.candidates[blockIndex] = true
-	}
-	c.reader.pruneBlocks(s.Filter, c.candidates)
+	c.results = c.reader.loadResults(s)
 	s.pacer.AddWork(1000)
 	return nil
 }
 
-func (c *cursor) filterWindow(s *scanner) (err error) {
-	reader := &c.reader
-	if c.rows.isEmpty() {
-		reader.isTransient = s.IsTransient || !reader.cache.admitsScan(s.stats.BytesRead)
-		if err := reader.loadBlock(c.blocks.takeNext(1, s.Descending).start); err != nil {
-			return err
-		}
-		s.stats.BlocksScanned++
-		if c.rows = (indexRange{reader.findRow(s.Range.Low), reader.findRow(s.Range.High)}); c.rows.isEmpty() {
-			return nil
-		}
+func (c *cursor) enterBlock(s *scanner) error {
+	if c.resultIndex = c.blocks.takeNext(1, s.Descending).start; c.takeResult(s) {
+		return nil
 	}
+	c.reader.isTransient = s.IsTransient || !c.reader.cache.admitsScan(s.stats.BytesRead)
+	if err := c.reader.loadBlock(c.resultIndex); err != nil {
+		return err
+	}
+	return c.selectRange(s, 0)
+}
+
+// takeResult reports whether the result of the current block is known, and if so lists its matches.
+func (c *cursor) takeResult(s *scanner) bool {
+	if c.results == nil {
+		return false
+	}
+	result := c.results.blocks[c.resultIndex].Load()
+	if result != nil {
+		c.listed = result.matches
+		s.addResult(result)
+	}
+	return result != nil
+}
+
+// selectRange starts on the rows of the loaded block, from firstRow on, that are in the scan's range. A sparse scan tests
+// the whole block instead, so that later scans can use its result.
+func (c *cursor) selectRange(s *scanner, firstRow int) error {
+	s.stats.BlocksScanned++
+	c.rows = indexRange{max(c.reader.findRow(s.Range.Low), firstRow), c.reader.findRow(s.Range.High)}
+	if c.rows.isEmpty() || c.results == nil || c.results.cache == nil || !s.isSparse() {
+		return nil
+	}
+	matches, err := c.selectMatches(s, indexRange{0, len(c.reader.block.times)})
+	if err != nil {
+		return err
+	}
+	if len(matches) > maxSparseMatches {
+		start, _ := slices.BinarySearch(matches, uint16(c.rows.start))
+		end, _ := slices.BinarySearch(matches, uint16(c.rows.end))
+		c.setMatches(s, matches[start:end], c.rows.takeNext(maxBlockRows, s.Descending))
+		return nil
+	}
+	c.rows, c.listed = indexRange{}, make([]Match, len(matches))
+	for index, rowIndex := range matches {
+		c.listed[index] = Match{Key: c.reader.getKey(int(rowIndex)), Position: c.reader.getOrigin(int(rowIndex)).position}
+	}
+	c.results.setResult(c.resultIndex, &blockResult{c.listed, int64(len(c.window))})
+	return nil
+}
+
+func (c *cursor) filterWindow(s *scanner) error {
 	window := c.rows.takeNext(c.windowRows, s.Descending)
 	c.windowRows = min(c.windowRows*windowGrowth, maxBlockRows)
+	matches, err := c.selectMatches(s, window)
+	if err == nil {
+		c.setMatches(s, matches, window)
+	}
+	return err
+}
+
+// selectMatches returns the ascending indexes of the rows of window that match the filter.
+func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) {
 	c.window = resize(c.window, window.end-window.start)
 	copy(c.window, allRowIndexes[window.start:])
 	if c.journal != nil && c.zones != allZones {
@@ -176,30 +237,44 @@ func (c *cursor) filterWindow(s *scanner) (err error) {
 		c.window = keepRows(c.window, func(rowIndex uint16) bool { return c.zones>>references[rowIndex].zone&1 != 0 })
 	}
 	s.stats.RowsScanned += int64(len(c.window))
-	if c.matches, err = c.evaluator.selectRows(reader, c.window, true); err != nil {
-		return err
-	}
+	matches, err := c.evaluator.selectRows(&c.reader, c.window, true)
+	s.pacer.AddWork(200 + len(c.window) + 10*len(matches))
+	return matches, err
+}
+
+// setMatches keeps the visible ones of the matches of window.
+func (c *cursor) setMatches(s *scanner, matches []uint16, window indexRange) {
+	reader := &c.reader
 	needsSnapshot := s.Snapshot != nil && !s.Snapshot.ContainsShards(reader.dictionary.minShard, reader.dictionary.maxShard)
-	needsLength := c.journal != nil && c.journal.run.end > c.journal.loader.length
-	if needsSnapshot || needsLength {
-		c.matches = slices.DeleteFunc(c.matches, func(rowIndex uint16) bool {
-			position := reader.getOrigin(int(rowIndex)).position
-			return needsLength && position.Offset >= c.journal.loader.length || needsSnapshot && !s.Snapshot.Contains(position)
-		})
+	if c.matches = matches; needsSnapshot || c.journal != nil && c.journal.run.end > c.journal.loader.length {
+		c.matches = slices.DeleteFunc(matches, func(rowIndex uint16) bool { return !c.isVisible(s, reader.getOrigin(int(rowIndex)).position) })
 	}
 	if s.Descending {
 		slices.Reverse(c.matches)
 	}
-	s.pacer.AddWork(200 + len(c.window) + 10*len(c.matches))
 	// The next block may have only this time as its bound, and the scan must still make progress.
 	c.bound = s.getBound(reader.getKey(window.getNext(!s.Descending)))
-	return nil
 }
 
-// updateBound moves the bound to the next match, unfiltered row or candidate block.
+func (c *cursor) isVisible(s *scanner, position row.Position) bool {
+	return (c.journal == nil || position.Offset < c.journal.loader.length) && (s.Snapshot == nil || s.Snapshot.Contains(position))
+}
+
+// updateBound moves the bound to the next match, unfiltered row or block that can match.
 func (c *cursor) updateBound(s *scanner) {
+	for ; len(c.listed) > 0; c.dropListed(s) {
+		next := c.getListed(s)
+		if c.hasMatch = s.Range.Contains(next.Key) && (c.journal == nil || next.Key.Time >= c.journal.minTime) && c.isVisible(s, next.Position); c.hasMatch {
+			c.bound, c.position = s.getBound(next.Key), next.Position
+			return
+		}
+	}
+	if c.hasMatch = false; c.partScan == nil {
+		c.isExhausted = true
+		return
+	}
 	if c.hasMatch = len(c.matches) > 0; c.hasMatch {
-		c.bound = s.getBound(c.reader.getKey(int(c.matches[0])))
+		c.bound, c.position = s.getBound(c.reader.getKey(int(c.matches[0]))), c.reader.getOrigin(int(c.matches[0])).position
 		return
 	}
 	if !c.rows.isEmpty() {
@@ -207,23 +282,38 @@ func (c *cursor) updateBound(s *scanner) {
 		return
 	}
 	for ; !c.blocks.isEmpty(); c.blocks.takeNext(1, s.Descending) {
-		if blockIndex := c.blocks.getNext(s.Descending); c.candidates[blockIndex] {
+		blockIndex := c.blocks.getNext(s.Descending)
+		result := c.results.blocks[blockIndex].Load()
+		if result == nil || len(result.matches) > 0 {
 			c.raiseBound(s, c.part.blocks[blockIndex].minTime, c.part.blocks[blockIndex].maxTime)
 			return
 		}
-		s.stats.BlocksSkipped++
+		s.addResult(result)
 	}
 	c.isExhausted = true
 	c.reader.pooled.release()
 }
 
-func (c *cursor) getMatchPosition() row.Position {
-	return c.reader.getOrigin(int(c.matches[0])).position
+func (c *cursor) getListed(s *scanner) *Match {
+	return &c.listed[indexRange{0, len(c.listed)}.getNext(s.Descending)]
+}
+
+func (c *cursor) dropListed(s *scanner) {
+	if s.Descending {
+		c.listed = c.listed[:len(c.listed)-1]
+	} else {
+		c.listed = c.listed[1:]
+	}
 }
 
 func (c *cursor) takeMatch(s *scanner) Match {
-	match := Match{c.reader.getKey(int(c.matches[0])), c.getMatchPosition(), c.sourceIndex}
-	c.matches = c.matches[1:]
+	match := Match{Position: c.position, Source: c.sourceIndex}
+	if len(c.listed) > 0 {
+		match.Key = c.getListed(s).Key
+		c.dropListed(s)
+	} else {
+		match.Key, c.matches = c.reader.getKey(int(c.matches[0])), c.matches[1:]
+	}
 	c.updateBound(s)
 	return match
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -31,6 +32,10 @@ type ReadFunc = func(from, to uint32, visit func(offset uint32, batch []byte) er
 type JournalIndex struct {
 	shard row.ShardID
 	cache *Cache
+	// id stands for the index in cache keys.
+	id uint64
+	// filterKeys holds each filter that can have results in the cache.
+	filterKeys sync.Map
 
 	mutex      sync.Mutex
 	batchCount uint32
@@ -45,7 +50,7 @@ type JournalIndex struct {
 
 // NewJournalIndex returns an empty index of the shard.
 func NewJournalIndex(shard row.ShardID, cache *Cache) *JournalIndex {
-	return &JournalIndex{shard: shard, cache: cache, firstOffsets: map[uint64]uint32{}}
+	return &JournalIndex{shard: shard, cache: cache, id: rand.Uint64(), firstOffsets: map[uint64]uint32{}}
 }
 
 func hashRequest(node row.NodeID, sequence row.Sequence) uint64 {
@@ -104,7 +109,7 @@ func (x *JournalIndex) getRuns(length uint32) (runs []*journalRun, batchCount ui
 		return runs, x.batchCount
 	}
 	if x.tail == nil || x.tail.end < min(length, x.pending.end) {
-		x.tail = &journalRun{runExtent: x.pending}
+		x.tail = x.newRun()
 	}
 	return append(slices.Clip(runs), x.tail), x.batchCount
 }
@@ -133,7 +138,7 @@ func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
 	sliceRows := max(1, finalRunWeight/rowWeight)
 	for start := uint32(0); start < header.RowCount; start += sliceRows {
 		if x.pending.addSlice(batchSlice{batch, start, min(header.RowCount, start+sliceRows)}, rowWeight); x.pending.isFinal() {
-			x.runs, x.pending, x.tail = append(x.runs, &journalRun{runExtent: x.pending}), runExtent{}, nil
+			x.runs, x.pending, x.tail = append(x.runs, x.newRun()), runExtent{}, nil
 		}
 	}
 	return nil
@@ -151,10 +156,10 @@ func (x *JournalIndex) Warm(length uint32, read ReadFunc, fields []filter.Field,
 		if err := loader.warmRun(run, fields); err != nil {
 			return err
 		}
-		if (index+1)%runsPerLateRun != 0 || !run.isFinal() {
+		if (index+1)%runsPerSection != 0 || !run.isFinal() {
 			continue
 		}
-		if runs := prefix.runs[index+1-runsPerLateRun : index+1]; runs[0].late.Load() == nil {
+		if runs := prefix.runs[index+1-runsPerSection : index+1]; runs[0].late.Load() == nil {
 			if err := loader.buildLateRun(runs); err != nil {
 				return err
 			}
@@ -195,6 +200,11 @@ func (x *JournalIndex) GetMemorySize() int64 {
 // ReleaseCache removes the entries of the index from its cache. The index stays usable.
 func (x *JournalIndex) ReleaseCache() {
 	runs, _ := x.getAllRuns()
+	for filterKey := range x.filterKeys.Range {
+		for sectionIndex := range len(runs)/runsPerSection + 1 {
+			x.cache.removeValue(x.getResultsKey(sectionIndex, filterKey.(string)))
+		}
+	}
 	for _, run := range runs {
 		x.releaseOrder(run)
 		if late := run.late.Load(); late != nil && late.run != nil {

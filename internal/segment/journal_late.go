@@ -6,12 +6,9 @@ import (
 	"sort"
 )
 
-// runsPerLateRun consecutive runs share one lateRun. It takes at most one in runsPerLateRun of their rows, so it is no
-// larger than a run.
-const runsPerLateRun = 16
-
-// lateRun is a copy of the oldest rows of consecutive runs, and serves them instead of those runs. Without it, a few late
-// rows in each run would make a scan of any earlier time decode the whole journal.
+// lateRun is a copy of the oldest rows of a section, and serves them instead of its runs. Without it, a few late rows in
+// each run would make a scan of any earlier time decode the whole journal. It takes at most one in runsPerSection of the
+// rows, so it is no larger than a run.
 type lateRun struct {
 	// run has one synthetic batch, which stays in memory. It is nil if the runs have no late rows.
 	run *journalRun
@@ -21,7 +18,7 @@ type lateRun struct {
 
 // getLateRun returns the lateRun that covers the run with that index. Until it is built, the result serves no row.
 func (p *journalPrefix) getLateRun(runIndex int) lateRun {
-	if late := p.runs[runIndex-runIndex%runsPerLateRun].late.Load(); late != nil {
+	if late := p.runs[runIndex-runIndex%runsPerSection].late.Load(); late != nil {
 		return *late
 	}
 	return lateRun{endTime: math.MinInt64}
@@ -40,7 +37,7 @@ func (l *journalLoader) buildLateRun(runs []*journalRun) error {
 		readers[index] = runReader{loader: l, run: run, order: order}
 		extent.minTime, maxTime, rowCount = min(extent.minTime, run.minTime), max(maxTime, run.maxTime), rowCount+int(run.rowCount)
 	}
-	endTime := findEndTime(readers, rowCount/runsPerLateRun)
+	endTime := findEndTime(readers, rowCount/runsPerSection)
 	if uint64(endTime-extent.minTime) <= uint64(maxTime-endTime) {
 		runs[0].late.Store(&lateRun{endTime: math.MinInt64}) // The oldest rows do not even double the time span.
 		return nil

@@ -62,7 +62,7 @@ func TestJournalServesLateRowsWithoutReading(t *testing.T) {
 	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 20*finalRunWeight, 30, 1<<50)
 	index := NewJournalIndex(2, nil)
 	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
-	source := getPrefix(t, index, nil, int(index.runs[runsPerLateRun-1].end))
+	source := getPrefix(t, index, nil, int(index.runs[runsPerSection-1].end))
 	result, err := Scan([]Source{source}, ScanRequest{Range: row.NewTimeRange(-1<<60, 0)})
 	if requireNoError(t, err); len(result.Matches) < 500 || result.BlocksScanned != 1 || result.BytesRead > 0 {
 		t.Errorf("scan found %d matches with %+v, expected at least 500 from one run and no read", len(result.Matches), result.Stats)

@@ -26,25 +26,6 @@ type runReader struct {
 	minTime int64
 }
 
-func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
-	loader := &journalLoader{journalPrefix: p, pacer: &s.pacer}
-	addRun := func(run *journalRun, minTime int64) {
-		isInBase := s.Snapshot != nil && s.Snapshot.IsInBase(row.Position{Shard: p.index.shard, Offset: run.end - 1})
-		if minTime = max(minTime, run.minTime); !isInBase && minTime <= run.maxTime && s.Range.OverlapsTimes(minTime, run.maxTime) {
-			s.addCursor(cursor{sourceIndex: sourceIndex, journal: &runReader{loader: loader, run: run, minTime: minTime}}, minTime, run.maxTime)
-		}
-	}
-	var late lateRun
-	for index, run := range p.runs {
-		if index%runsPerLateRun == 0 {
-			if late = p.getLateRun(index); late.run != nil {
-				addRun(late.run, late.run.minTime)
-			}
-		}
-		addRun(run, late.endTime)
-	}
-}
-
 // open makes the run the current block of reader.
 func (r *runReader) open(reader *partReader) (err error) {
 	if r.order, err = r.loader.loadOrder(r.run); err == nil {

@@ -45,12 +45,14 @@ func (e *runExtent) isFinal() bool { return e.weight >= finalRunWeight }
 // journalRun is the unit in which a journal is sorted and filtered. Both happen on first use.
 type journalRun struct {
 	runExtent
-	order     cacheSlot[runOrder]
-	wasSorted atomic.Bool
+	// sectionMinTime and sectionMaxTime bound the rows of this run and of those before it in its section.
+	sectionMinTime, sectionMaxTime int64
+	order                          cacheSlot[runOrder]
+	wasSorted                      atomic.Bool
 	// filters is replaced as a whole, under filterMutex.
 	filters     atomic.Pointer[[]*zoneFilter]
 	filterMutex sync.Mutex
-	// late is set on the first of runsPerLateRun runs, once they are warm.
+	// late is set on the first run of a section, once all are warm.
 	late atomic.Pointer[lateRun]
 }
 

@@ -288,7 +288,7 @@ func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Ro
 	var text []byte
 	remaining, encoder := expected, expectedEncoders.Get().(*row.JSONEncoder)
 	defer expectedEncoders.Put(encoder)
-	if err := FetchJSON(source, keys, 3, &text, nil, func() bool {
+	if err := FetchPage(source, keys, 3, &text, nil, func() bool {
 		if expectedText := encoder.Append(nil, 3, remaining[0]); !bytes.Equal(text, expectedText) {
 			t.Fatalf("fetched %s, expected %s", text, expectedText)
 		}
@@ -305,7 +305,7 @@ func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Ro
 		return true
 	})
 	if err == nil && len(expected)+len(remaining) > 0 {
-		t.Fatalf("Fetch omitted %d rows, and FetchJSON %d", len(expected), len(remaining))
+		t.Fatalf("Fetch omitted %d rows, and FetchPage %d", len(expected), len(remaining))
 	}
 	return err
 }

@@ -78,6 +78,10 @@ type scanner struct {
 	pacer   pacing.Pacer
 	stats   Stats
 	cursors []*cursor
+	// added holds the cursors that are not yet in the heap.
+	added      []*cursor
+	filterKey  string
+	matchCount int64
 }
 
 // Scan merges the matching rows of sources, and opens each only when the merge reaches its bounds. It never stops
@@ -87,11 +91,12 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 	if s.Filter == nil {
 		s.Filter = &filter.Expression{Operator: filter.OperatorAll}
 	}
-	if !s.Range.IsEmpty() {
+	if s.filterKey = getFilterKey(s.Filter); !s.Range.IsEmpty() {
 		for sourceIndex, source := range sources {
 			source.addCursors(s, sourceIndex)
 		}
 	}
+	s.cursors, s.added = s.added, nil
 	heap.Init(s)
 	result := ScanResult{Matches: s.Buffer[:0], Remaining: row.Range{Low: s.Range.High, High: s.Range.High}}
 	// The scan can stop only at a bound other than lastBound, which is that of the last match or the range's start.
@@ -113,6 +118,7 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 			}
 			result.Matches = append(result.Matches, c.takeMatch(s))
 			isFinished = isFinished || keyCount == s.Limit
+			s.matchCount++
 			s.pacer.AddWork(50)
 		} else {
 			if err := c.advance(s); err != nil {
@@ -125,6 +131,10 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 		} else if len(s.cursors) > 1 {
 			heap.Fix(s, 0)
 		}
+		for _, added := range s.added {
+			heap.Push(s, added)
+		}
+		s.added = s.added[:0]
 	}
 	result.Stats = s.stats
 	return result, nil
@@ -135,9 +145,12 @@ func (s *scanner) addCursor(c cursor, minTime, maxTime int64) {
 	if s.Range.OverlapsTimes(minTime, maxTime) {
 		c.bound = s.getStartBound()
 		c.raiseBound(s, minTime, maxTime)
-		s.cursors = append(s.cursors, new(c))
+		s.added = append(s.added, new(c))
 	}
 }
+
+// isSparse reports whether so few rows have matched that the scan will probably pass whole blocks.
+func (s *scanner) isSparse() bool { return s.stats.RowsScanned >= sparseRatio*(s.matchCount+1) }
 
 func (s *scanner) getStartBound() row.Key {
 	if s.Descending {
@@ -164,7 +177,7 @@ func (s *scanner) Less(leftIndex, rightIndex int) bool {
 			// A cursor that may still find a copy of the key goes first, so that copies are ordered by position.
 			return right.hasMatch
 		}
-		order = left.getMatchPosition().Compare(right.getMatchPosition())
+		order = left.position.Compare(right.position)
 	}
 	return order != 0 && order > 0 == s.Descending
 }

@@ -1,0 +1,91 @@
+package segment
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// maxRowCacheDivisor bounds the rows of one part to a share of the cache, so that a part in constant use does not evict
+// all else.
+const maxRowCacheDivisor = 32
+
+// rowCache holds the JSON of the rows that sparse fetches took from one part. Each saves the decoding of every column of
+// its block. It is safe for concurrent use.
+type rowCache struct {
+	mutex sync.Mutex
+	rows  map[row.Key][]byte
+	size  int64
+}
+
+// FetchPage is FetchJSON for the rows of a page. It caches those that are sparse in a part.
+func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
+	part, isPart := source.(*Part)
+	if !isPart || part.cache == nil || len(keys) == 0 || len(keys) > maxSparseMatches*part.countBlocksBetween(keys[0].Time, keys[len(keys)-1].Time) {
+		return FetchJSON(source, keys, group, dst, yield, visit)
+	}
+	key := cacheKey{contentHash: part.info.ContentHash, header: extent{size: uint32(group)}}
+	cached, ok := part.cache.getValue(key).(*rowCache)
+	if !ok {
+		cached = part.cache.addValue(key, new(rowCache), 0).(*rowCache)
+	}
+	texts, addedSize := cached.getRows(keys), 0
+	defer func() { part.cache.growValue(key, cached, addedSize) }()
+	for index, isOpen := 0, true; index < len(keys) && isOpen; {
+		if texts[index] != nil {
+			*dst = append(*dst, texts[index]...)
+			index, isOpen = index+1, visit()
+			continue
+		}
+		end, start := index+1, len(*dst)
+		for end < len(keys) && texts[end] == nil {
+			end++
+		}
+		if err := FetchJSON(source, keys[index:end], group, dst, yield, func() bool {
+			addedSize += cached.addRow(keys[index], (*dst)[start:], part.cache.budget/maxRowCacheDivisor)
+			index, isOpen = index+1, visit()
+			start = len(*dst)
+			return isOpen
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countBlocksBetween returns the number of blocks from one time to another, which are in either order.
+func (p *Part) countBlocksBetween(firstTime, lastTime int64) int {
+	findBlock := func(time int64) int {
+		return sort.Search(len(p.blocks), func(index int) bool { return p.blocks[index].maxTime >= time })
+	}
+	return findBlock(max(firstTime, lastTime)) - findBlock(min(firstTime, lastTime)) + 1
+}
+
+// getRows returns the text of each of keys, or nil.
+func (c *rowCache) getRows(keys []row.Key) [][]byte {
+	texts := make([][]byte, len(keys))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, key := range keys {
+		texts[index] = c.rows[key]
+	}
+	return texts
+}
+
+// addRow keeps a copy of text, and returns the number of bytes by which that grew c. It first drops all rows if they
+// exceed maxSize.
+func (c *rowCache) addRow(key row.Key, text []byte, maxSize int64) (growth int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previousSize := c.size
+	if c.rows == nil || c.size > maxSize {
+		c.rows, c.size = map[row.Key][]byte{}, 0
+	}
+	if c.rows[key] == nil {
+		c.rows[key] = slices.Clone(text)
+		c.size += int64(96 + cap(c.rows[key]))
+	}
+	return int(c.size - previousSize)
+}
