@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
@@ -53,10 +54,12 @@ type groupDemand struct {
 
 func newIndexCache(files *store.Store, budget int64) *indexCache {
 	rowBudget := int64(float64(budget) * rowCacheShare)
-	return &indexCache{
+	c := &indexCache{
 		store: files, rowCache: segment.NewCache(rowBudget), indexBudget: budget - rowBudget, demandStarted: make(chan struct{}, 1),
 		entries: map[row.ShardID]indexEntry{}, demands: map[row.GroupID]*groupDemand{},
 	}
+	standbyMethod.Handle(files.Endpoint, c.handleStandby)
+	return c
 }
 
 func (c *indexCache) getIndex(shard row.ShardID) *segment.JournalIndex {
@@ -126,9 +129,10 @@ func (c *indexCache) run(ctx context.Context) {
 				return
 			case <-c.demandStarted:
 			}
-			for hasDemand := true; hasDemand && schedule.Sleep(ctx, warmingInterval); {
-				hasDemand = c.warmIndexes(ctx)
-			}
+			standbyCtx, cancel := context.WithCancel(ctx)
+			warming.Go(func() { c.repeatWhileInDemand(standbyCtx, standbyInterval, c.warmStandbys) })
+			c.repeatWhileInDemand(ctx, warmingInterval, c.warmIndexes)
+			cancel()
 		}
 	})
 	for schedule.Sleep(ctx, evictionInterval) {
@@ -136,34 +140,48 @@ func (c *indexCache) run(ctx context.Context) {
 	}
 }
 
-// warmIndexes extends the indexes of the shards for which coordinators ask this node first. It reports whether any
-// group is in demand.
-func (c *indexCache) warmIndexes(ctx context.Context) (hasDemand bool) {
-	type job struct {
-		shard  row.ShardID
-		fields []filter.Field
+func (c *indexCache) repeatWhileInDemand(ctx context.Context, interval time.Duration, warm func(context.Context, []warmingJob)) {
+	for hasDemand := true; hasDemand && schedule.Sleep(ctx, interval); {
+		var jobs []warmingJob
+		jobs, hasDemand = c.listWarmingJobs()
+		warm(ctx, jobs)
 	}
-	var jobs []job
+}
+
+// warmingJob names a shard for which coordinators ask this node first. index is nil if the shard has none yet.
+type warmingJob struct {
+	shard  *catalog.Shard
+	index  *segment.JournalIndex
+	fields []filter.Field
+}
+
+// listWarmingJobs drops expired demands, and also reports whether any is left.
+func (c *indexCache) listWarmingJobs() (jobs []warmingJob, hasDemand bool) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.demands, func(_ row.GroupID, demand *groupDemand) bool {
 		maps.DeleteFunc(demand.fields, func(_ filter.Field, usedAt time.Time) bool { return time.Since(usedAt) > demandTimeout })
 		return time.Since(demand.scannedAt) > demandTimeout
 	})
-	if hasDemand = len(c.demands) > 0; time.Since(c.overBudgetAt) > demandTimeout {
+	if c.hasBudgetLocked() {
 		for shard := range c.store.Catalog.Current().Shards() {
 			// A sealed shard will soon be published, so its index is completed but not started.
 			if demand := c.demands[shard.Group]; demand != nil && shard.GetReader() == c.store.Self.Node && (shard.Seal == nil || c.entries[shard.ID].index != nil) {
-				jobs = append(jobs, job{shard.ID, slices.Collect(maps.Keys(demand.fields))})
+				jobs = append(jobs, warmingJob{shard, c.entries[shard.ID].index, slices.Collect(maps.Keys(demand.fields))})
 			}
 		}
 	}
-	c.mutex.Unlock()
-	for _, next := range jobs {
-		if err := c.warmIndex(ctx, next.shard, next.fields); err != nil {
-			c.store.Logger.Debug("warm journal index", "shard", next.shard, "error", err) // A scan reports it to its client.
+	return jobs, len(c.demands) > 0
+}
+
+func (c *indexCache) hasBudgetLocked() bool { return time.Since(c.overBudgetAt) > demandTimeout }
+
+func (c *indexCache) warmIndexes(ctx context.Context, jobs []warmingJob) {
+	for _, job := range jobs {
+		if err := c.warmIndex(ctx, job.shard.ID, job.fields); err != nil {
+			c.store.Logger.Debug("warm journal index", "shard", job.shard.ID, "error", err) // A scan reports it to its client.
 		}
 	}
-	return hasDemand
 }
 
 func (c *indexCache) warmIndex(ctx context.Context, shard row.ShardID, fields []filter.Field) error {
