@@ -27,7 +27,7 @@ func (e *Join) applyTo(g *Generation) error {
 	case id == 0:
 		id = g.Nodes[len(g.Nodes)-1].ID + 1
 	}
-	index, exists := g.findNode(id)
+	index, exists := g.FindNode(id)
 	if !exists {
 		g.Nodes = slices.Insert(slices.Clip(g.Nodes), index, &Node{ID: id})
 	}
@@ -109,7 +109,7 @@ func (e *ReleaseCopyset) applyTo(g *Generation) error {
 }
 
 func (g *Generation) copyNode(id row.NodeID) (*Node, error) {
-	index, ok := g.findNode(id)
+	index, ok := g.FindNode(id)
 	if !ok {
 		return nil, newConflict("node %d does not exist", id)
 	}

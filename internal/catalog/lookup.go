@@ -12,16 +12,28 @@ import (
 // minLateness is the least distance from a window at which a row goes to a part for late or future rows.
 const minLateness = 2 * time.Second
 
+// LargeNodeCount is the least number of nodes of a large cluster.
+const LargeNodeCount = 64
+
 // GetQuorum returns the number of replicas that must hold a row before it is committed.
 func (s Settings) GetQuorum() int { return s.ReplicaCount/2 + 1 }
 
-func (g *Generation) findNode(id row.NodeID) (index int, ok bool) {
+// IsLarge reports whether the cluster has so many nodes that it reserves the voters for the catalog, merges calls to the
+// leader, and aligns copysets with stripes.
+func (g *Generation) IsLarge() bool { return len(g.Nodes) >= LargeNodeCount }
+
+// GetStripe divides the nodes into one set for each replica. A large cluster gives each copyset a member of each stripe,
+// so that the nodes of one stripe hold every part.
+func (g *Generation) GetStripe(id row.NodeID) int { return int(id) % g.Settings.ReplicaCount }
+
+// FindNode returns the node's index in Nodes.
+func (g *Generation) FindNode(id row.NodeID) (index int, ok bool) {
 	return slices.BinarySearchFunc(g.Nodes, id, func(node *Node, id row.NodeID) int { return cmp.Compare(node.ID, id) })
 }
 
 // GetNode returns the node, or nil if it is unknown.
 func (g *Generation) GetNode(id row.NodeID) *Node {
-	if index, ok := g.findNode(id); ok {
+	if index, ok := g.FindNode(id); ok {
 		return g.Nodes[index]
 	}
 	return nil

@@ -18,12 +18,12 @@ import (
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/journal"
 	"github.com/tovana/tollway/internal/rpc"
-	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/vfs"
 )
 
 const (
-	heartbeatInterval = 300 * time.Millisecond
+	// readWindowPerNode makes the leader confirm at most about 140 batches of reads a second at 900 nodes.
+	readWindowPerNode = 8 * time.Microsecond
 	// handoverTimeout bounds the wait for a stopping node's shards to be sealed.
 	handoverTimeout = 3 * time.Second
 )
@@ -58,6 +58,9 @@ type Member struct {
 	getHealth  atomic.Pointer[func() Health]
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	relayedHeartbeats batcher[*heartbeat, *heartbeatReply]
+	reads             batcher[struct{}, *uint64]
 }
 
 // StartMember starts the node's voter, if it is one, its heartbeats and its generation stream.
@@ -159,30 +162,17 @@ func (m *Member) GetReport(ctx context.Context) (*Report, error) {
 	return callLeader(ctx, m.client, reportMethod, &struct{}{})
 }
 
-func (m *Member) sendHeartbeats(ctx context.Context) {
-	var leaderGeneration uint64
-	for {
-		message := &heartbeat{
-			PeerAddress: m.config.Endpoint.Address(), Self: *m.self.Load(), WallClock: m.config.Now().UnixNano(),
-			Durations: m.config.Durations, Health: (*m.getHealth.Load())(),
-		}
-		message.OldestGeneration, message.PinCount = m.Pins.GetOldest()
-		callCtx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
-		reply, err := callLeader(callCtx, m.client, heartbeatMethod, message)
-		if err == nil {
-			m.client.voters.Store(&reply.Voters)
-			// A generation that the previous reply named is overdue: the relay is stalled.
-			// A node that has just started is still receiving its first snapshot, which must not come from the leader.
-			if m.Current().Number > 0 {
-				_, err = m.CatchUp(callCtx, leaderGeneration)
-			}
-			leaderGeneration = reply.Generation
-		}
-		cancel()
-		if ctx.Err() != nil || (err == nil && !schedule.Sleep(ctx, heartbeatInterval)) {
-			return
-		}
+// handleRead returns the number of a generation that a quorum has confirmed as the latest. A confirmation takes a round
+// trip to every voter, so the reads of a large cluster wait briefly for each other.
+func (m *Member) handleRead(ctx context.Context, _ *struct{}) (*uint64, error) {
+	confirm := func([]struct{}) (*uint64, error) {
+		err := m.voter.WaitLinearizable(ctx)
+		return new(m.Current().Number), err
 	}
+	if generation := m.Current(); generation.IsLarge() {
+		return m.reads.submit(ctx, struct{}{}, time.Duration(len(generation.Nodes))*readWindowPerNode, confirm)
+	}
+	return confirm(nil)
 }
 
 func (m *Member) registerHandlers() {
@@ -191,14 +181,14 @@ func (m *Member) registerHandlers() {
 		return new(m.voter.GetStatus()), nil
 	})
 	watchMethod.Handle(endpoint, m.handleWatch)
-	readMethod.Handle(endpoint, func(ctx context.Context, _ *struct{}) (*uint64, error) {
-		err := m.voter.WaitLinearizable(ctx)
-		return new(m.Current().Number), err
-	})
-	handleOnLeader(m, heartbeatMethod, func(_ context.Context, message *heartbeat) (*heartbeatReply, error) {
+	relayHeartbeatMethod.Handle(endpoint, m.handleRelayedHeartbeat)
+	readMethod.Handle(endpoint, m.handleRead)
+	handleOnLeader(m, heartbeatMethod, func(_ context.Context, messages *[]*heartbeat) (*heartbeatReply, error) {
 		generation := m.Current()
-		m.heartbeats.record(message, generation.LastShard)
-		return &heartbeatReply{generation.Number, m.voter.GetStatus().Voters}, nil
+		for _, message := range *messages {
+			m.heartbeats.record(message, generation.LastShard)
+		}
+		return &heartbeatReply{generation.Number, endpoint.Address(), m.voter.GetStatus().Voters}, nil
 	})
 	handleOnLeader(m, proposeMethod, func(ctx context.Context, edit *catalog.Edit) (*uint64, error) {
 		if _, err := m.WaitForNumber(ctx, 1); err != nil {

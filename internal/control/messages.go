@@ -9,13 +9,14 @@ import (
 
 // Every node answers these methods.
 var (
-	statusMethod = rpc.Method[struct{}, consensus.Status]{Name: "control.status", Class: rpc.ClassControl}
-	watchMethod  = rpc.Method[watchRequest, update]{Name: "control.watch", Class: rpc.ClassControl}
+	statusMethod         = rpc.Method[struct{}, consensus.Status]{Name: "control.status", Class: rpc.ClassControl}
+	watchMethod          = rpc.Method[watchRequest, update]{Name: "control.watch", Class: rpc.ClassControl}
+	relayHeartbeatMethod = rpc.Method[heartbeat, heartbeatReply]{Name: "control.relay_heartbeat", Class: rpc.ClassControl}
 )
 
 // Only the leader answers these methods.
 var (
-	heartbeatMethod    = rpc.Method[heartbeat, heartbeatReply]{Name: "control.heartbeat", Class: rpc.ClassControl}
+	heartbeatMethod    = rpc.Method[[]*heartbeat, heartbeatReply]{Name: "control.heartbeat", Class: rpc.ClassControl}
 	readMethod         = rpc.Method[struct{}, uint64]{Name: "control.read", Class: rpc.ClassControl}
 	proposeMethod      = rpc.Method[catalog.Edit, uint64]{Name: "control.propose", Class: rpc.ClassControl}
 	replaceVoterMethod = rpc.Method[voterReplacement, struct{}]{Name: "control.replace_voter", Class: rpc.ClassControl}
@@ -58,6 +59,7 @@ type heartbeat struct {
 
 type heartbeatReply struct {
 	Generation uint64
+	Leader     string
 	Voters     []string
 }
 

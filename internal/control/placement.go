@@ -45,12 +45,13 @@ func (s *scheduler) countUsable(nodes []row.NodeID) (count int) {
 }
 
 // chooseNode returns the best node outside chosen: the healthiest, then in a failure domain that chosen does not
-// use, then the cheapest. It returns 0 if there is none.
+// use, then one that is not reserved, then the cheapest. It returns 0 if there is none.
 func (s *scheduler) chooseNode(chosen []row.NodeID, getCost func(row.NodeID) float64) row.NodeID {
 	type candidate struct {
 		id          row.NodeID
 		penalty     penalty
 		domainCount int
+		reservation int
 		cost        float64
 	}
 	var best candidate
@@ -58,14 +59,18 @@ func (s *scheduler) chooseNode(chosen []row.NodeID, getCost func(row.NodeID) flo
 		if slices.Contains(chosen, node.ID) {
 			continue
 		}
-		current := candidate{node.ID, s.getPenalty(node), 0, getCost(node.ID)}
+		current := candidate{node.ID, s.getPenalty(node), 0, 0, getCost(node.ID)}
+		if s.isReserved(node.ID) {
+			current.reservation = 1
+		}
 		for _, id := range chosen {
 			if s.generation.GetNode(id).FailureDomain == node.FailureDomain {
 				current.domainCount++
 			}
 		}
 		if best.id == 0 || cmp.Or(cmp.Compare(current.penalty, best.penalty),
-			cmp.Compare(current.domainCount, best.domainCount), cmp.Compare(current.cost, best.cost)) < 0 {
+			cmp.Compare(current.domainCount, best.domainCount), cmp.Compare(current.reservation, best.reservation),
+			cmp.Compare(current.cost, best.cost)) < 0 {
 			best = current
 		}
 	}
@@ -80,4 +85,30 @@ func (s *scheduler) completePlacement(chosen []row.NodeID, getCost func(row.Node
 	return chosen
 }
 
-func getRandomCost(row.NodeID) float64 { return rand.Float64() }
+// completeCopyset is completePlacement with random nodes. A large cluster prefers those of a stripe that chosen lacks.
+func (s *scheduler) completeCopyset(chosen []row.NodeID) []row.NodeID {
+	generation := s.generation
+	for len(chosen) < min(generation.Settings.ReplicaCount, len(generation.Nodes)) {
+		chosen = append(chosen, s.chooseNode(chosen, func(id row.NodeID) float64 {
+			hasSameStripe := func(other row.NodeID) bool { return generation.GetStripe(other) == generation.GetStripe(id) }
+			if generation.IsLarge() && slices.ContainsFunc(chosen, hasSameStripe) {
+				return 1 + rand.Float64()
+			}
+			return rand.Float64()
+		}))
+	}
+	return chosen
+}
+
+// isReserved reports whether the node gets shards, builds and copies only if no other node is as fit.
+func (s *scheduler) isReserved(id row.NodeID) bool { return slices.Contains(s.reserved, id) }
+
+// listReserved returns the voters of a large cluster.
+func listReserved(generation *catalog.Generation, voters []string) (reserved []row.NodeID) {
+	for _, node := range generation.Nodes {
+		if generation.IsLarge() && slices.Contains(voters, node.PeerAddress) {
+			reserved = append(reserved, node.ID)
+		}
+	}
+	return reserved
+}

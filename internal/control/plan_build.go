@@ -96,7 +96,7 @@ func (p *buildPlanner) placeSlice() catalog.SlicePlacement {
 	builder := p.chooseNode(nil, func(id row.NodeID) float64 { return float64(p.sliceCounts[id]) + rand.Float64() })
 	var existing [][]row.NodeID
 	for _, copyset := range p.generation.Copysets {
-		if slices.Contains(copyset.Nodes, builder) && p.areHealthy(copyset.Nodes) {
+		if slices.Contains(copyset.Nodes, builder) && p.areHealthy(copyset.Nodes) && !slices.ContainsFunc(copyset.Nodes, p.isReserved) {
 			existing = append(existing, copyset.Nodes)
 		}
 	}
@@ -104,7 +104,7 @@ func (p *buildPlanner) placeSlice() catalog.SlicePlacement {
 	if len(existing) >= copysetsPerNode {
 		nodes = existing[rand.IntN(len(existing))]
 	} else {
-		nodes = p.completePlacement([]row.NodeID{builder}, getRandomCost)
+		nodes = p.completeCopyset([]row.NodeID{builder})
 	}
 	return catalog.SlicePlacement{
 		Builder: catalog.Replica{Node: builder, Incarnation: p.generation.GetNode(builder).Incarnation},

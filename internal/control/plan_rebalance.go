@@ -53,11 +53,11 @@ func (s *scheduler) planRebalance() (edits []catalog.Edit) {
 	return edits
 }
 
-// listUsages returns the usage of each healthy node that holds all its copies, the emptiest first.
+// listUsages returns the usage of each healthy, unreserved node that holds all its copies, the emptiest first.
 func (s *scheduler) listUsages() (usages []nodeUsage) {
 	for _, node := range s.generation.Nodes {
 		entry := s.heartbeats.get(node)
-		if entry == nil || s.getPenalty(node) != healthy || entry.Health.RestoredGeneration == 0 || entry.Health.MissingCopies > 0 {
+		if entry == nil || s.getPenalty(node) != healthy || s.isReserved(node.ID) || entry.Health.RestoredGeneration == 0 || entry.Health.MissingCopies > 0 {
 			continue
 		}
 		usage := nodeUsage{id: node.ID, byCopyset: entry.Health.CopysetBytes}

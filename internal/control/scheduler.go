@@ -35,6 +35,7 @@ type scheduler struct {
 	// The inputs of the current round.
 	generation *catalog.Generation
 	heartbeats heartbeatView
+	reserved   []row.NodeID
 }
 
 func (m *Member) scheduleWhileLeader(ctx context.Context) {
@@ -58,10 +59,12 @@ func (s *scheduler) run(ctx context.Context, term uint64) {
 	defer cancel()
 	s.goroutines.Go(func() { s.sampleActivity(ctx) })
 	for {
-		if status := s.member.voter.GetStatus(); !status.IsLeader || status.Term != term {
+		status := s.member.voter.GetStatus()
+		if !status.IsLeader || status.Term != term {
 			return
 		}
 		s.generation, s.heartbeats = s.member.Current(), s.member.heartbeats.getView()
+		s.reserved = listReserved(s.generation, status.Voters)
 		s.previouslyObserved, s.observed = s.observed, make(map[any]time.Time, len(s.observed))
 		if edits := s.planRound(ctx); len(edits) > 0 {
 			s.commit(ctx, edits...)

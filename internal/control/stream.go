@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
@@ -63,9 +62,9 @@ func (m *Member) followGenerations(ctx context.Context) {
 
 // chooseRelay returns this node's parent in a tree over the nodes in ID order, whose roots follow the voters.
 func (m *Member) chooseRelay(hasFailed bool) string {
-	nodes, self := m.Current().Nodes, m.self.Load().Node
-	index := slices.IndexFunc(nodes, func(node *catalog.Node) bool { return node.ID == self })
-	if !hasFailed && index >= relayFanOut && nodes[index/relayFanOut].State == catalog.NodeUp {
+	generation := m.Current()
+	index, ok := generation.FindNode(m.self.Load().Node)
+	if nodes := generation.Nodes; ok && !hasFailed && index >= relayFanOut && nodes[index/relayFanOut].State == catalog.NodeUp {
 		return nodes[index/relayFanOut].PeerAddress
 	}
 	voters := *m.client.voters.Load()

@@ -185,7 +185,7 @@ func runAttempt[R response](
 	defer timer.Stop()
 	received, err := call(ctx, address, started.sources)
 	if err != nil && ctx.Err() == nil && failure.GetCode(err) != failure.Overloaded {
-		x.unresponsive.Store(started.node, time.Now())
+		x.markUnresponsive(started.node)
 	}
 	report(outcome[R]{attempt: started, response: received, err: err})
 }
@@ -205,7 +205,7 @@ func (e *Engine) waitUntilSlow(ctx context.Context, node row.NodeID, address str
 		if err == nil {
 			e.probeLatency.AddSample(time.Since(startTime))
 		} else if ctx.Err() == nil {
-			e.unresponsive.Store(node, time.Now())
+			e.markUnresponsive(node)
 			return true
 		}
 		if !schedule.Sleep(ctx, pause) {
@@ -235,13 +235,30 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 	}
 	nodes = newest.RankReplicas(nodes, preferred)
 	getRank := func(node row.NodeID) int {
-		if failedAt, ok := x.unresponsive.Load(node); ok && time.Since(failedAt.(time.Time)) < avoidanceTime {
+		switch {
+		case x.isAvoided(node):
+			return 2
+		case node == x.Self:
+		// The nodes of a machine fail together, and each would cost a round a probe timeout. A shard keeps its order,
+		// because its other replicas may have no index.
+		case !newest.IsUp(node), pending.part != nil && x.isAvoided(newest.GetNode(node).FailureDomain):
 			return 1
 		}
 		return 0
 	}
 	slices.SortStableFunc(nodes, func(a, b row.NodeID) int { return getRank(a) - getRank(b) })
 	return nodes
+}
+
+func (e *Engine) markUnresponsive(node row.NodeID) {
+	e.unresponsive.Store(node, time.Now())
+	e.unresponsive.Store(e.Member.Current().GetNode(node).FailureDomain, time.Now())
+}
+
+// isAvoided reports whether a node ID or a failure domain was unresponsive within avoidanceTime.
+func (e *Engine) isAvoided(nodeOrDomain any) bool {
+	failedAt, ok := e.unresponsive.Load(nodeOrDomain)
+	return ok && time.Since(failedAt.(time.Time)) < avoidanceTime
 }
 
 func getNames(sources []*source) []sourceName {

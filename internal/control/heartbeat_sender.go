@@ -1,0 +1,100 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+// In a large cluster, one of every heartbeatsPerRelay nodes merges their heartbeats into one call. It answers only after
+// the leader has, so a node notices a failed relay within one interval, long before the leader would suspect the node.
+const (
+	heartbeatInterval  = 300 * time.Millisecond
+	heartbeatsPerRelay = 10
+	// mergeWindow is how long a relay waits for further heartbeats.
+	mergeWindow = 20 * time.Millisecond
+	// relayAvoidanceTime is how long a node calls the leader itself after its relay has failed.
+	relayAvoidanceTime = 3 * time.Second
+)
+
+func (m *Member) sendHeartbeats(ctx context.Context) {
+	var leaderGeneration uint64
+	var relayFailedAt time.Time
+	for ctx.Err() == nil {
+		var relay *catalog.Node
+		if generation := m.Current(); generation.IsLarge() && time.Since(relayFailedAt) > relayAvoidanceTime {
+			relay = findHeartbeatRelay(generation, m.self.Load().Node)
+		}
+		reply, err := m.sendHeartbeat(ctx, relay)
+		if err != nil {
+			if relay != nil {
+				relayFailedAt = time.Now()
+			}
+			continue
+		}
+		m.client.voters.Store(&reply.Voters)
+		// A generation that the previous reply named is overdue: the relay is stalled.
+		// A node that has just started is still receiving its first snapshot, which must not come from the leader.
+		if m.Current().Number > 0 {
+			catchUpCtx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+			_, err = m.CatchUp(catchUpCtx, leaderGeneration)
+			cancel()
+		}
+		if leaderGeneration = reply.Generation; err == nil {
+			schedule.Sleep(ctx, getHeartbeatDelay(relay))
+		}
+	}
+}
+
+// findHeartbeatRelay returns the last node of the block of consecutive nodes that id is in, or nil if that is not up.
+func findHeartbeatRelay(generation *catalog.Generation, id row.NodeID) *catalog.Node {
+	index, ok := generation.FindNode(id)
+	relay := generation.Nodes[min(index-index%heartbeatsPerRelay+heartbeatsPerRelay, len(generation.Nodes))-1]
+	if !ok || relay.State != catalog.NodeUp {
+		return nil
+	}
+	return relay
+}
+
+// sendHeartbeat calls the leader, through relay unless that is nil.
+func (m *Member) sendHeartbeat(ctx context.Context, relay *catalog.Node) (*heartbeatReply, error) {
+	message := &heartbeat{
+		PeerAddress: m.config.Endpoint.Address(), Self: *m.self.Load(), WallClock: m.config.Now().UnixNano(),
+		Durations: m.config.Durations, Health: (*m.getHealth.Load())(),
+	}
+	message.OldestGeneration, message.PinCount = m.Pins.GetOldest()
+	if relay == nil {
+		return m.deliverHeartbeats(ctx, []*heartbeat{message})
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
+	reply, err := relayHeartbeatMethod.Call(ctx, m.config.Endpoint, relay.PeerAddress, message)
+	if err == nil {
+		m.client.leader.Store(&reply.Leader)
+	}
+	return reply, err
+}
+
+func (m *Member) deliverHeartbeats(ctx context.Context, messages []*heartbeat) (*heartbeatReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
+	defer cancel()
+	return callLeader(ctx, m.client, heartbeatMethod, &messages)
+}
+
+// getHeartbeatDelay gives all nodes of a relay one phase of the clock, so that their heartbeats arrive within
+// mergeWindow. Skewed clocks cause more calls to the leader, but no longer interval.
+func getHeartbeatDelay(relay *catalog.Node) time.Duration {
+	if relay == nil {
+		return heartbeatInterval
+	}
+	return heartbeatInterval - (time.Duration(time.Now().UnixNano())+time.Duration(relay.ID)*time.Millisecond)%heartbeatInterval
+}
+
+func (m *Member) handleRelayedHeartbeat(ctx context.Context, message *heartbeat) (*heartbeatReply, error) {
+	return m.relayedHeartbeats.submit(ctx, message, mergeWindow, func(messages []*heartbeat) (*heartbeatReply, error) {
+		return m.deliverHeartbeats(ctx, messages)
+	})
+}

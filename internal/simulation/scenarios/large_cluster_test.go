@@ -1,0 +1,87 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/simulation/cluster"
+)
+
+// The nodes of a large cluster are on machineCount machines, in turn.
+const machineCount, largeGroupCount = 10, 12
+
+func newLargeOptions() cluster.Options {
+	options := newOptions(catalog.LargeNodeCount)
+	options.Config.GroupCount = largeGroupCount
+	options.BeforeStart = func(node *cluster.Node) {
+		node.Config.FailureDomain = fmt.Sprint("machine-", node.Config.ID%machineCount)
+	}
+	return options
+}
+
+// publishParts stores a row of the trace n in a part of its own, for each n from 1 to count.
+func (h *harness) publishParts(count int) {
+	for number := 1; number <= count; number++ {
+		time.Sleep(time.Millisecond)
+		h.appendLines(0, fmt.Sprintf(`{"group":%d,"trace_id":"%032x","attributes":{"n":%d}}`, number%largeGroupCount, number, number))
+		if number%largeGroupCount == 0 || number == count {
+			h.waitPublished(number)
+		}
+	}
+}
+
+func TestLargeClusterPlacesCopiesInEveryStripeAndOnNoVoter(t *testing.T) {
+	runScenario(t, newLargeOptions(), func(h *harness) {
+		time.Sleep(9 * h.options.Config.SealInterval) // The first windows opened before the cluster was large.
+		h.publishParts(largeGroupCount)
+		report := h.getCatalog()
+		for _, source := range report.Sources {
+			stripes := map[uint32]bool{}
+			for _, id := range source.Nodes {
+				if stripes[id%3] = true; report.Nodes[id-1].Voter {
+					h.Errorf("voter %d holds %+v", id, source)
+				}
+			}
+			if source.Kind == client.KindSegment && source.PartCount > 0 && len(stripes) != 3 {
+				h.Errorf("%+v is in %d stripes, expected 3", source, len(stripes))
+			}
+		}
+	})
+}
+
+func TestSilentMachineOfLargeClusterDelaysAPageOnceAndNoOtherHeartbeat(t *testing.T) {
+	runScenario(t, newLargeOptions(), func(h *harness) {
+		const rowCount = 48
+		h.publishParts(rowCount)
+		// Machine 0 has the heartbeat relay of every full block of nodes.
+		var expected []uint32
+		for _, node := range h.Nodes {
+			if node.Config.ID%machineCount == 0 {
+				node.SetIsolated(true)
+				expected = append(expected, uint32(node.Config.ID))
+			}
+		}
+		startTime := time.Now()
+		read := h.startQuery(6, client.Query{Limit: 1}).readToEnd(6)
+		if elapsed := time.Since(startTime); elapsed > 250*time.Millisecond {
+			h.Errorf("all pages took %s of virtual time, expected at most one probe timeout", elapsed)
+		}
+		read.expectNumbers(getSequence(1, rowCount+1))
+		for ; time.Since(startTime) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
+			var suspected []uint32
+			for _, node := range h.getCatalog().Nodes {
+				if node.State != string(catalog.NodeUp) {
+					suspected = append(suspected, node.ID)
+				}
+			}
+			isFalse := slices.ContainsFunc(suspected, func(id uint32) bool { return !slices.Contains(expected, id) })
+			if elapsed := time.Since(startTime); isFalse || elapsed > 1700*time.Millisecond && !slices.Equal(suspected, expected) {
+				h.Fatalf("nodes %v are suspected after %s, expected %v", suspected, elapsed, expected)
+			}
+		}
+	})
+}
