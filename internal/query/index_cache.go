@@ -54,12 +54,10 @@ type groupDemand struct {
 
 func newIndexCache(files *store.Store, budget int64) *indexCache {
 	rowBudget := int64(float64(budget) * rowCacheShare)
-	c := &indexCache{
+	return &indexCache{
 		store: files, rowCache: segment.NewCache(rowBudget), indexBudget: budget - rowBudget, demandStarted: make(chan struct{}, 1),
 		entries: map[row.ShardID]indexEntry{}, demands: map[row.GroupID]*groupDemand{},
 	}
-	standbyMethod.Handle(files.Endpoint, c.handleStandby)
-	return c
 }
 
 func (c *indexCache) getIndex(shard row.ShardID) *segment.JournalIndex {

@@ -42,6 +42,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 	countMethod.Handle(files.Endpoint, r.handleCount)
 	catalogPageMethod.Handle(files.Endpoint, r.handleCatalogPage)
 	lookupMethod.Handle(files.Endpoint, r.handleLookup)
+	standbyMethod.Handle(files.Endpoint, r.indexes.handleStandby)
 	probeMethod.Handle(files.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r.indexes.run
 }
