@@ -41,15 +41,16 @@ type Options struct {
 	Retention     time.Duration        `default:"336h" help:"Retention of the cluster."`
 	ClockSkew     time.Duration        `default:"2s" help:"How far the cluster's clocks may be ahead of this machine's."`
 
-	Duration         time.Duration `default:"30s" help:"Duration of the load."`
-	Scale            float64       `help:"Share of the full load of 3M rows/s and 40,000 queries/min (default: 1/900 per address)."`
-	RowsPerSecond    *float64      `help:"Row rate, instead of that of --scale; 0 for no appends."`
-	QueriesPerSecond *float64      `help:"Rate of new queries, instead of that of --scale; 0 for no queries."`
-	ClosedLoop       int           `placeholder:"CONNECTIONS" help:"Append as fast as this many connections can, instead of at a fixed rate."`
-	Mix              workload.Mix  `default:"reference" enum:"reference,incident,logs" help:"One of ${enum}. incident triples the row rate and quintuples the query rate."`
-	Seed             uint64        `help:"Seed of rows, queries and schedule (default: random)."`
-	NodeSkew         float64       `default:"0.5" help:"Zipf exponent of the choice of a node; 0 is uniform."`
-	SingleGroup      bool          `help:"Send all rows, and all queries but trace ID lookups, to group 0."`
+	Duration          time.Duration `default:"30s" help:"Duration of the load."`
+	Scale             float64       `help:"Share of the full load of 3M rows/s and 40,000 queries/min (default: 1/900 per address)."`
+	RowsPerSecond     *float64      `help:"Row rate, instead of that of --scale; 0 for no appends."`
+	QueriesPerSecond  *float64      `help:"Rate of new queries, instead of that of --scale; 0 for no queries."`
+	ClosedLoop        int           `placeholder:"CONNECTIONS" help:"Append as fast as this many connections can, instead of at a fixed rate."`
+	Mix               workload.Mix  `default:"reference" enum:"reference,incident,logs" help:"One of ${enum}. incident triples the row rate and quintuples the query rate."`
+	Seed              uint64        `help:"Seed of rows, queries and schedule (default: random)."`
+	NodeSkew          float64       `default:"0.5" help:"Zipf exponent of the choice of a node; 0 is uniform."`
+	SingleGroup       bool          `help:"Send all rows, and all queries but trace ID lookups, to group 0."`
+	UniqueFilterShare float64       `help:"Share of queries whose filter no other query has, so that no cached result serves it."`
 
 	Encoding       workload.Encoding `default:"protobuf" enum:"protobuf,json,grpc,jsonl" help:"Format of appends: one of ${enum}."`
 	MinRequestRows int               `default:"10" help:"Rows in the smallest append."`
@@ -153,6 +154,7 @@ func (o *Options) checkValues() error {
 		checkRange("--max-request-rows", o.MaxRequestRows, 1, workload.MaxRequestRows),
 		checkRange("--min-request-rows", o.MinRequestRows, 1, workload.MaxRequestRows),
 		checkRange("--keyed-share", o.KeyedShare, 0, 1),
+		checkRange("--unique-filter-share", o.UniqueFilterShare, 0, 1),
 		checkRange("--backfill-span", o.BackfillSpan, 0, century),
 		checkRange("--page-limit", o.PageLimit, 1, maxPageLimit),
 		checkRange("--pause-scale", o.PauseScale, 0, 1000),

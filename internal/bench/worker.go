@@ -49,7 +49,7 @@ func (o *Options) newGenerators() []*workload.Generator {
 		firstRun = 1 + rand.New(rand.NewPCG(o.Seed, uint64(o.StartTime.UnixNano()))).Uint32N(workload.MaxRun-maxWorkerCount)
 	}
 	first := workload.New(workload.Config{
-		Mix: o.Mix, GroupCount: o.GroupCount, IsSingleGroup: o.SingleGroup,
+		Mix: o.Mix, GroupCount: o.GroupCount, IsSingleGroup: o.SingleGroup, UniqueFilterShare: o.UniqueFilterShare,
 		MinRequestRows: o.MinRequestRows, MaxRequestRows: o.MaxRequestRows, MaxLateness: min(72*time.Hour, o.Retention/2),
 	})
 	generators := make([]*workload.Generator, o.WorkerCount)

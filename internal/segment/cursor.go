@@ -58,8 +58,16 @@ type partScan struct {
 	matches []uint16
 }
 
-func newPartScan(s *scanner) *partScan {
-	return &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))}
+// newPartScan takes over the memory of an exhausted cursor, if there is one.
+func newPartScan(s *scanner) (scan *partScan) {
+	if last := len(s.unusedScans) - 1; last >= 0 {
+		scan, s.unusedScans = s.unusedScans[last], s.unusedScans[:last]
+		*scan = partScan{evaluator: scan.evaluator, window: scan.window}
+	} else {
+		scan = &partScan{evaluator: evaluator{expression: s.Filter}}
+	}
+	scan.windowRows = int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))
+	return scan
 }
 
 // indexRange is the half-open interval [start, end).
@@ -291,7 +299,9 @@ func (c *cursor) updateBound(s *scanner) {
 		s.addResult(result)
 	}
 	c.isExhausted = true
-	c.reader.pooled.release()
+	if c.reader.pooled.release(); c.journal != nil {
+		c.partScan, s.unusedScans = nil, append(s.unusedScans, c.partScan)
+	}
 }
 
 func (c *cursor) getListed(s *scanner) *Match {

@@ -3,6 +3,7 @@ package segment
 import (
 	"sync/atomic"
 
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 )
 
@@ -54,7 +55,12 @@ func (n *sectionScan) addRunCursors(s *scanner, sourceIndex int) {
 		}
 		if run.isFinal() {
 			c.results = results
-			if result := results.blocks[c.resultIndex].Load(); result != nil && len(result.matches) == 0 {
+			result := results.blocks[c.resultIndex].Load()
+			if result == nil && run.isRuledOut(s.Filter) {
+				result = prunedResult
+				results.setResult(c.resultIndex, result)
+			}
+			if result != nil && len(result.matches) == 0 {
 				s.addResult(result)
 				continue
 			}
@@ -62,6 +68,12 @@ func (n *sectionScan) addRunCursors(s *scanner, sourceIndex int) {
 		c.journal = &runReader{loader: n.loader, run: run, minTime: minTime}
 		s.addCursor(c, minTime, run.maxTime)
 	}
+}
+
+// isRuledOut reports whether the token filters that the run already has show that it has no match.
+func (r *journalRun) isRuledOut(expression *filter.Expression) bool {
+	zones, _ := (&runReader{run: r}).findZones(expression, false) // Only building a filter can fail.
+	return zones == 0
 }
 
 func (x *JournalIndex) getResultsKey(sectionIndex int, filterKey string) cacheKey {

@@ -79,9 +79,11 @@ type scanner struct {
 	stats   Stats
 	cursors []*cursor
 	// added holds the cursors that are not yet in the heap.
-	added      []*cursor
-	filterKey  string
-	matchCount int64
+	added []*cursor
+	// unusedScans holds the state of exhausted cursors of runs.
+	unusedScans []*partScan
+	filterKey   string
+	matchCount  int64
 }
 
 // Scan merges the matching rows of sources, and opens each only when the merge reaches its bounds. It never stops

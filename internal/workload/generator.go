@@ -72,6 +72,8 @@ type Config struct {
 	GroupCount int
 	// IsSingleGroup sends all rows, and all queries but trace ID lookups, to group 0.
 	IsSingleGroup bool
+	// UniqueFilterShare is the share of queries that get a Query.Nonce.
+	UniqueFilterShare float64
 	// MinRequestRows and MaxRequestRows default to 10 and 1,000. Sizes between them are log-uniform.
 	MinRequestRows, MaxRequestRows int
 	// MaxLateness bounds the age of a late row. It defaults to 72 hours.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -91,6 +92,8 @@ type Query struct {
 	Filter     Filter
 	// Trace, unless nil, restricts the query to one trace ID.
 	Trace *Trace
+	// Nonce, unless it is 0, makes the text of the filter unique without changing its matches.
+	Nonce uint64
 
 	// MaxPageCount is the number of pages after which the client abandons the query.
 	MaxPageCount int
@@ -139,6 +142,9 @@ func (g *Generator) GetQuery(number uint64, sendTime time.Time, log RequestLog) 
 		if request := drawRecentRequest(&r, log); request != nil && r.drawBool(0.05) {
 			g.alignRange(&query, &r, request)
 		}
+	}
+	if r.drawBool(g.config.UniqueFilterShare) {
+		query.Nonce = r.drawUint64()
 	}
 	return query
 }
@@ -210,18 +216,21 @@ func drawRecentRequest(r *random, log RequestLog) *Request {
 
 // GetQueryText returns the "query" field of query.
 func (g *Generator) GetQueryText(query *Query) string {
-	switch {
-	case query.Trace != nil:
+	if query.Trace != nil {
 		traceID := g.getTraceID(*query.Trace)
 		return "trace_id=" + hex.EncodeToString(traceID[:])
-	case query.Service == AnyService:
-		return query.Filter.Text
 	}
-	text := `service.name="` + g.serviceNames[query.Service] + `"`
+	var terms []string
+	if query.Service != AnyService {
+		terms = append(terms, `service.name="`+g.serviceNames[query.Service]+`"`)
+	}
 	if query.Filter.Text != "" {
-		text += " AND " + query.Filter.Text
+		terms = append(terms, query.Filter.Text)
 	}
-	return text
+	if query.Nonce != 0 {
+		terms = append(terms, fmt.Sprintf("NOT bench.nonce=n%d", query.Nonce))
+	}
+	return strings.Join(terms, " AND ")
 }
 
 // MatchesService reports whether query can match rows of service.
