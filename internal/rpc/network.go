@@ -23,12 +23,20 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 	if _, port, err := net.SplitHostPort(address); err == nil && t.BindHost != "" {
 		address = net.JoinHostPort(t.BindHost, port)
 	}
-	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tcpListener{listener}, nil
 }
+
+type tcpListener struct{ net.Listener }
+
+func (l tcpListener) Accept() (net.Conn, error) { return wrapSocket(l.Listener.Accept()) }
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	return wrapSocket((&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address))
 }
 
 // TLS encrypts another Network.
