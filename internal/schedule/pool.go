@@ -39,6 +39,12 @@ const (
 // processor more than the pool has slots, so an append never queues behind a scan. Other processes have their own
 // pools, so long scans also pause while the machine is contended.
 type Pool struct {
+	// OnBusy, unless nil, is called repeatedly once tasks have computed for a time slice with no long interruption. It
+	// must be set before the first task starts.
+	OnBusy func()
+	// recentNanoseconds is the compute time since the last interruption, and lastComputeTime its end in Unix nanoseconds.
+	recentNanoseconds, lastComputeTime atomic.Int64
+
 	mutex                sync.Mutex
 	slotCount, freeSlots int
 	// waiting is sorted by deadline.
@@ -58,6 +64,8 @@ type Task struct {
 	class      Class
 	deadline   time.Time
 	sliceStart time.Time
+	// countedTime is the end of the compute time that the pool has counted.
+	countedTime time.Time
 	// yieldedTime is the part of the current slice in which other threads had the core.
 	yieldedTime       time.Duration
 	runtime, waitTime time.Duration
@@ -95,18 +103,36 @@ func (p *Pool) Start(ctx context.Context, class Class) (*Task, error) {
 	}
 	p.mutex.Unlock()
 	if index < 0 {
-		task.Finish()
+		p.grantSlots(1)
 	}
 	return nil, ctx.Err()
 }
 
 // Finish releases the slot.
-func (t *Task) Finish() { t.pool.grantSlots(1) }
+func (t *Task) Finish() {
+	t.pool.grantSlots(1)
+	t.countComputeTime(time.Now())
+}
+
+// countComputeTime calls OnBusy if it is due. A concurrent call may overwrite the update.
+func (t *Task) countComputeTime(now time.Time) {
+	p, start := t.pool, t.countedTime
+	if t.countedTime = now; p.OnBusy == nil {
+		return
+	}
+	if start.UnixNano()-p.lastComputeTime.Swap(now.UnixNano()) > int64(timeSlice) {
+		p.recentNanoseconds.Store(0)
+	}
+	if p.recentNanoseconds.Add(int64(now.Sub(start))) >= int64(timeSlice) {
+		p.OnBusy()
+	}
+}
 
 // Yield lets appends run, and a more urgent task too if this one has used its time slice.
 func (t *Task) Yield() {
 	t.yieldedTime += t.pool.yieldCore()
 	now := time.Now()
+	t.countComputeTime(now)
 	elapsed := now.Sub(t.sliceStart)
 	if elapsed < timeSlice {
 		return
@@ -140,12 +166,13 @@ func (t *Task) isLongScan() bool {
 
 func (t *Task) startSlice(waitStart time.Time) {
 	t.sliceStart, t.yieldedTime = time.Now(), 0
+	t.countedTime = t.sliceStart
 	t.waitTime += t.sliceStart.Sub(waitStart)
 }
 
 // Block runs a function that waits for a disk, the network or another task, without holding the slot.
 func (t *Task) Block(wait func() error) error {
-	t.pool.grantSlots(1)
+	t.Finish()
 	err := wait()
 	waitStart := time.Now()
 	t.enqueue()
