@@ -66,11 +66,19 @@ func (r Record) GetCopyset() CopysetID { return CopysetID(r.getWord(1) >> 32) }
 // GetFileSize returns the part's file size.
 func (r Record) GetFileSize() int64 { return int64(r.getWord(8)) }
 
+// GetTimeBounds returns the least and the greatest time of the part's rows.
+func (r Record) GetTimeBounds() (minTime, maxTime int64) {
+	return int64(r.getWord(4)), int64(r.getWord(5))
+}
+
+// GetMetadataHash returns the part's MetadataHash.
+func (r Record) GetMetadataHash() uint64 { return r.getWord(11) }
+
 // DecodePart returns all fields.
 func (r Record) DecodePart() *Part {
 	return &Part{r.GetID(), r.GetCopyset(), PartInfo{
 		Summary:  row.Summary{RowCount: r.getWord(2), Digest: r.getWord(3), MinTime: int64(r.getWord(4)), MaxTime: int64(r.getWord(5))},
 		MinShard: row.ShardID(r.getWord(6)), MaxShard: row.ShardID(r.getWord(7)),
-		FileSize: r.GetFileSize(), DecodedSize: r.getWord(9), ContentHash: r.getWord(10), MetadataHash: r.getWord(11),
+		FileSize: r.GetFileSize(), DecodedSize: r.getWord(9), ContentHash: r.getWord(10), MetadataHash: r.GetMetadataHash(),
 	}}
 }

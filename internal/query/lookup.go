@@ -1,153 +1,172 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
-	"github.com/tovana/tollway/internal/failure"
-	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
-	"github.com/tovana/tollway/internal/rpc"
-	"github.com/tovana/tollway/internal/segment"
 )
 
-// A lookup matches almost no part. So the coordinator does not list the parts of catalog pages for it: one member of
-// each copyset tests its own, and names those that match. The coordinator's work then follows the number of nodes.
+// A lookup matches almost no part. So the coordinator does not list the parts for it: one member of each copyset tests
+// its own, and names those that match. The coordinator's work then follows the number of nodes.
 const (
 	// lookupPartsPerNode bounds the paged parts that one round enters.
-	lookupPartsPerNode = 2048
-	// maxUnlistedPages is the number of pages, not yet listed by a node, that the coordinator reads instead.
-	maxUnlistedPages = 16
+	lookupPartsPerNode = 4096
+	// minLookupParts is the number of resident parts below which listing them costs less than a further round trip.
+	minLookupParts = 512
 )
 
-var lookupMethod = rpc.Method[lookupRequest, lookupResponse]{Name: "query.lookup", Class: rpc.ClassQuery}
-
-type lookupRequest struct {
-	// Selection has no sources.
-	Selection selection
-	Copysets  []catalog.CopysetID
-	// Pages names each page by its build, of which it is the only output.
-	Pages []catalog.BuildID
+// lookupRound holds what the members of copysets have answered about one stretch of keys.
+type lookupRound struct {
+	// digests holds the digest of each copyset's resident parts in the coordinator's generation. isTested is set if a
+	// member has tested exactly those.
+	digests  []uint64
+	isTested []bool
+	// residentCandidates holds the MetadataHash of each resident part that can match.
+	residentCandidates map[uint64]bool
+	// pagedCandidates holds the parts that can match, for each page that every asked node has tested.
+	pagedCandidates map[catalog.PartID][]*catalog.Part
 }
 
-type lookupResponse struct {
-	// Candidates holds the parts that have a match or could not be tested, by index in Copysets and then in Pages.
-	Candidates []map[int]catalog.PartList
-	// UnlistedPages holds the indexes of the pages whose parts the node does not know.
-	UnlistedPages []int
-}
-
-func (*lookupResponse) getFailures() sourceFailures { return nil }
-
-// planLookupRound is planRound for a lookup. Its sources omit the paged parts that have no match.
+// planLookupRound is planRound for a lookup. If the range has many parts, it omits those that have no match.
 func (x *execution) planLookupRound(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
-	pagedPartWeight := float64(x.getSourceLimit()) / float64(lookupPartsPerNode*len(x.generation.Nodes))
-	return x.planThroughPages(ctx, remaining, rowBudget, pagedPartWeight, x.findCandidateParts)
+	residentCount, pagedCount, nodeCount := 0, 0, len(x.generation.Nodes)
+	visitor := x.newSourceVisitor(nil, nil)
+	pagesOnly := x.narrowParts(remaining, func(part *catalog.Part) bool {
+		switch {
+		case !visitor.hasVisibleShards(part.Info.MinShard, part.Info.MaxShard):
+		case part.Info.IsPage():
+			pagedCount += part.Info.Page.PartCount
+		default:
+			residentCount++
+		}
+		return part.Info.IsPage()
+	})
+	if pagedCount < nodeCount && residentCount < max(minLookupParts, nodeCount) {
+		return x.planThroughPages(ctx, remaining, rowBudget, 1, func(ctx context.Context, pages []*source, _ row.Range) (pageParts, error) {
+			return x.loadCatalogPages(ctx, pages)
+		})
+	}
+	pagedPartWeight := float64(x.getSourceLimit()) / float64(lookupPartsPerNode*nodeCount)
+	planned, err := pagesOnly.selectNearest(remaining, rowBudget, pagedPartWeight, pagesOnly.visitResidentSources)
+	if err != nil {
+		return round{}, err
+	}
+	tested, err := x.testCopysets(ctx, planned.keys, slices.DeleteFunc(planned.sources, func(entry *source) bool { return !entry.isCatalogPage() }))
+	if err != nil {
+		return round{}, err
+	}
+	narrowed := x.narrowParts(planned.keys, func(part *catalog.Part) bool {
+		return part.Info.IsPage() || !tested.isTested[part.Copyset] || tested.residentCandidates[part.Info.MetadataHash]
+	})
+	return narrowed.selectNearest(planned.keys, rowBudget, 1, func(isRelevant boundsTest, visit func(*source)) error {
+		return narrowed.visitThroughPages(isRelevant, visit, func(pages []*source) (pageParts, error) { return x.listCandidates(ctx, pages, tested) })
+	})
 }
 
-// findCandidateParts returns the parts of each page that can have a match in keys.
-func (x *execution) findCandidateParts(ctx context.Context, pages []*source, keys row.Range) (pageParts, error) {
-	builds, partCount := make([]catalog.BuildID, len(pages)), 0
-	for index, page := range pages {
-		builds[index], partCount = page.Part.Build, partCount+page.Info.Page.PartCount
+// narrowParts returns a copy of x whose generation has only the parts and pages that are in the query's groups, overlap
+// keys and pass isKept.
+func (x *execution) narrowParts(keys row.Range, isKept func(*catalog.Part) bool) *execution {
+	narrowed := new(*x)
+	narrowed.generation = new(*x.generation)
+	narrowed.generation.Groups = make([]*catalog.Group, len(x.generation.Groups))
+	for _, id := range x.getGroups() {
+		group := new(*x.generation.Groups[id])
+		group.Segments, narrowed.generation.Groups[id] = nil, group
+		for _, segment := range x.generation.Groups[id].Segments {
+			if !keys.OverlapsTimes(segment.Summary.MinTime, segment.Summary.MaxTime) {
+				continue
+			}
+			var kept []*catalog.Part
+			for _, part := range segment.Parts {
+				if keys.OverlapsTimes(part.Info.Summary.MinTime, part.Info.Summary.MaxTime) && isKept(part) {
+					kept = append(kept, part)
+				}
+			}
+			if len(kept) > 0 {
+				group.Segments = append(group.Segments, new(*segment))
+				group.Segments[len(group.Segments)-1].Parts = kept
+			}
+		}
 	}
-	if partCount < len(x.generation.Nodes) {
-		return x.loadCatalogPages(ctx, pages)
+	return narrowed
+}
+
+// testCopysets has a member of each copyset test its resident parts that overlap keys, and its parts in pages.
+func (x *execution) testCopysets(ctx context.Context, keys row.Range, pages []*source) (*lookupRound, error) {
+	copysetCount := len(x.generation.Copysets)
+	tested := &lookupRound{make([]uint64, copysetCount), make([]bool, copysetCount), map[uint64]bool{}, map[catalog.PartID][]*catalog.Part{}}
+	x.narrowParts(keys, func(part *catalog.Part) bool {
+		if !part.Info.IsPage() {
+			tested.digests[part.Copyset] += part.Info.MetadataHash
+		}
+		return false
+	})
+	template := lookupRequest{Filter: x.cursor.Query.Filter, Groups: x.cursor.Query.Groups, Range: keys, Class: x.class}
+	for _, page := range pages {
+		template.Pages, tested.pagedCandidates[page.Part] = binary.AppendUvarint(template.Pages, uint64(page.Part.Build)), nil
 	}
-	// A placeholder part stands for each copyset, so that dispatch chooses its members.
-	copysets := make([]*source, len(x.generation.Copysets))
-	for index := range copysets {
-		copysets[index] = newPartSource(0, &catalog.Part{Copyset: catalog.CopysetID(index), Info: catalog.PartInfo{ContentHash: uint64(index)}}, nil)
+	var copysets []*source
+	for id, digest := range tested.digests {
+		if digest != 0 || len(pages) > 0 {
+			copysets = append(copysets, newCopysetSource(x.generation, catalog.CopysetID(id)))
+		}
 	}
 	replies, err := dispatch(ctx, x, copysets, func(ctx context.Context, address string, copysets []*source) (*lookupResponse, error) {
-		request := &lookupRequest{Selection: x.newSelection(nil, keys), Pages: builds}
+		request := template
 		for _, copyset := range copysets {
 			request.Copysets = append(request.Copysets, copyset.part.Copyset)
 		}
-		return lookupMethod.Call(ctx, x.Endpoint, address, request)
+		return lookupMethod.Call(ctx, x.Endpoint, address, &request)
 	})
-	if err != nil {
-		return nil, err
-	}
-	candidates := pageParts{}
-	var unlisted []*source
 	for _, received := range replies {
 		for index, copyset := range received.sources {
-			if copyset == nil {
-				continue
-			}
-			for pageIndex, parts := range received.response.Candidates[index] {
-				candidates[pages[pageIndex]] = append(candidates[pages[pageIndex]], parts...)
+			if copyset != nil {
+				tested.addResult(copyset.part.Copyset, &received.response.Results[index], pages)
 			}
 		}
+	}
+	for _, received := range replies {
 		for _, pageIndex := range received.response.UnlistedPages {
-			if !slices.Contains(unlisted, pages[pageIndex]) {
-				unlisted = append(unlisted, pages[pageIndex])
-			}
+			delete(tested.pagedCandidates, pages[pageIndex].Part)
 		}
 	}
-	loaded, err := x.loadCatalogPages(ctx, unlisted)
-	maps.Copy(candidates, loaded)
-	return candidates, err
+	return tested, err
 }
 
-func (r *replica) handleLookup(ctx context.Context, request *lookupRequest) (*lookupResponse, error) {
-	selected := &request.Selection
-	expression, err := r.filters.parse(selected.Filter)
-	if err != nil {
-		return nil, err
+func (l *lookupRound) addResult(copyset catalog.CopysetID, result *copysetResult, pages []*source) {
+	l.isTested[copyset] = result.Digest == l.digests[copyset]
+	for _, hash := range result.Resident {
+		l.residentCandidates[hash] = true
 	}
-	response, listings := &lookupResponse{}, make([]catalog.PageRecords, len(request.Pages))
-	for index, build := range request.Pages {
-		var isListed bool
-		if listings[index], isListed = r.store.GetListing(catalog.PartID{Build: build}, request.Copysets); !isListed {
-			response.UnlistedPages = append(response.UnlistedPages, index)
-		}
+	for pageIndex, parts := range result.Paged {
+		l.pagedCandidates[pages[pageIndex].Part] = append(l.pagedCandidates[pages[pageIndex].Part], parts...)
 	}
-	if count := len(response.UnlistedPages); count > maxUnlistedPages {
-		return nil, failure.Errorf(failure.Unavailable, "the node has not yet listed its parts in %d catalog pages", count)
-	}
-	s, err := r.startSession(ctx, selected.Class, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
-	for _, copyset := range request.Copysets {
-		candidates := map[int]catalog.PartList{}
-		for pageIndex, listing := range listings {
-			for record := range listing.All() {
-				if record.GetCopyset() != copyset {
-					continue
-				}
-				if part := record.DecodePart(); s.canMatch(part, selected, expression) {
-					candidates[pageIndex] = append(candidates[pageIndex], part)
-				}
-			}
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-		}
-		response.Candidates = append(response.Candidates, candidates)
-	}
-	return response, nil
 }
 
-// canMatch returns false only if the part's bounds or a complete scan show that it has no match. The coordinator
-// scans a part that fails here like any other, with failover.
-func (s *session) canMatch(part *catalog.Part, selected *selection, expression *filter.Expression) bool {
-	if !selected.Range.OverlapsTimes(part.Info.Summary.MinTime, part.Info.Summary.MaxTime) {
-		return false
+// newCopysetSource returns a placeholder part, so that dispatch chooses among the copyset's members. Its ContentHash
+// selects the first: in a large cluster that of the lowest stripe, so that a third of the nodes get a call.
+func newCopysetSource(generation *catalog.Generation, id catalog.CopysetID) *source {
+	first := int(id)
+	if nodes := generation.Copysets[id].Nodes; generation.IsLarge() {
+		first = slices.Index(nodes, slices.MinFunc(nodes, func(a, b row.NodeID) int { return cmp.Compare(generation.GetStripe(a), generation.GetStripe(b)) }))
 	}
-	s.task.Yield()
-	handle, err := s.store.Acquire(part.ID, part.Info)
-	if err != nil {
-		return true
+	return newPartSource(0, &catalog.Part{Copyset: id, Info: catalog.PartInfo{ContentHash: uint64(first)}}, nil)
+}
+
+// listCandidates returns the candidates in each of pages, or all parts of a page that was not tested.
+func (x *execution) listCandidates(ctx context.Context, pages []*source, tested *lookupRound) (pageParts, error) {
+	listed, err := x.loadCatalogPages(ctx, slices.DeleteFunc(slices.Clone(pages), func(page *source) bool {
+		_, isTested := tested.pagedCandidates[page.Part]
+		return isTested
+	}))
+	for _, page := range pages {
+		if parts, isTested := tested.pagedCandidates[page.Part]; isTested {
+			listed[page] = parts
+		}
 	}
-	defer handle.Release()
-	result, err := segment.Scan([]segment.Source{handle.Part}, segment.ScanRequest{
-		Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Limit: 1, Yield: s.task.Yield,
-	})
-	return err != nil || len(result.Matches) > 0
+	return listed, err
 }

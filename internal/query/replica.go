@@ -27,9 +27,10 @@ const (
 
 // replica answers coordinators' scans and fetches from the node's own files.
 type replica struct {
-	store   *store.Store
-	filters *filterCache
-	indexes *indexCache
+	store         *store.Store
+	filters       *filterCache
+	indexes       *indexCache
+	residentParts residentCache
 }
 
 // ServeReplica registers the handlers of scans and fetches. The returned function warms and evicts journal

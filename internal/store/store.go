@@ -69,6 +69,8 @@ type Store struct {
 	// reclaimed and restored are the inputs of the last passes that left nothing to do. Each belongs to its pass.
 	reclaimed, restored passInput
 
+	traceFilters *traceFilters
+
 	status         atomic.Pointer[Status]
 	writeFailedAt  atomic.Pointer[time.Time]
 	restoredCopies prometheus.Counter
@@ -90,7 +92,7 @@ type Status struct {
 func Open(config Config) (*Store, error) {
 	metrics := promauto.With(config.Registerer)
 	store := &Store{
-		Config: config, files: map[catalog.PartID]*partFile{}, listingLock: semaphore.NewWeighted(1),
+		Config: config, files: map[catalog.PartID]*partFile{}, listingLock: semaphore.NewWeighted(1), traceFilters: newTraceFilters(),
 		restoredCopies: metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_restored_parts_total", Help: "Part copies restored from other nodes."}),
 		damagedCopies:  metrics.NewCounter(prometheus.CounterOpts{Name: "tollway_damaged_parts_total", Help: "Local part copies found missing or corrupt."}),
 	}
@@ -129,6 +131,7 @@ func (s *Store) Run(ctx context.Context) {
 	loops.Go(func() {
 		s.repeatPaced(ctx, passInterval{500 * time.Millisecond, 100 * time.Microsecond}, s.restoreCopies)
 	})
+	loops.Go(func() { s.maintainTraceFilters(ctx) })
 	loops.Go(func() { s.scrubContinuously(ctx) })
 	loops.Go(func() { s.repeatPaced(ctx, passInterval{scrubInterval, 2 * time.Millisecond}, s.findRemovedFiles) })
 	loops.Wait()

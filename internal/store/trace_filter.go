@@ -1,0 +1,237 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/schedule"
+	"github.com/tovana/tollway/internal/segment"
+	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/tokenindex"
+	"github.com/tovana/tollway/internal/vfs"
+)
+
+// A trace filter merges the trace tables of up to 256 local parts, so that a lookup rules them out with one read. It is
+// a cache in an unlinked file, and names parts by MetadataHash, which covers their tables. See journal/lookups.md.
+const (
+	// A filter is built once minFilterParts have each missed minFilterMisses times.
+	minFilterParts  = 16
+	minFilterMisses = 4
+	// maxFilterPages bounds the memory of a build at about 30 MB.
+	maxFilterPages = 8192
+	// Each filterExpiryInterval, the filters that no lookup has used in it are dropped. That includes those of dead parts.
+	filterExpiryInterval = time.Hour
+)
+
+type traceFilter struct {
+	*tokenindex.Merged
+	file   vfs.File
+	isUsed atomic.Bool
+}
+
+type filterPosition struct {
+	filter     *traceFilter
+	tableIndex int
+}
+
+// filterPositions maps the MetadataHash of parts to their tables. It is immutable.
+type filterPositions map[uint64]filterPosition
+
+type traceFilters struct {
+	positions atomic.Pointer[filterPositions]
+	// buildDue wakes maintainTraceFilters.
+	buildDue chan struct{}
+
+	mutex sync.Mutex
+	// missed counts, by MetadataHash, the lookups that found no filter for a part. due lists those with minFilterMisses.
+	missed map[uint64]int
+	due    []*catalog.Part
+}
+
+func newTraceFilters() *traceFilters {
+	filters := &traceFilters{buildDue: make(chan struct{}, 1), missed: map[uint64]int{}}
+	filters.positions.Store(&filterPositions{})
+	return filters
+}
+
+// TraceProbe tests parts for one trace, for one goroutine.
+type TraceProbe struct {
+	filters   *traceFilters
+	positions filterPositions
+	token     uint64
+	results   map[*traceFilter]*tokenindex.TableSet
+}
+
+// NewTraceProbe returns a probe for the trace ID that expression requires. Without one, it rules out nothing.
+func (s *Store) NewTraceProbe(expression *filter.Expression) *TraceProbe {
+	token, ok := segment.FindTraceToken(expression)
+	if !ok {
+		return &TraceProbe{}
+	}
+	return &TraceProbe{s.traceFilters, *s.traceFilters.positions.Load(), token, map[*traceFilter]*tokenindex.TableSet{}}
+}
+
+// RulesOut reports whether a filter shows that the part with metadataHash has no row of the trace.
+func (p *TraceProbe) RulesOut(metadataHash uint64) bool {
+	position, ok := p.positions[metadataHash]
+	if !ok {
+		return false
+	}
+	absent := p.results[position.filter]
+	if absent == nil {
+		absent = new(position.filter.RuleOutTables(position.filter.file, p.token))
+		p.results[position.filter] = absent
+		position.filter.isUsed.Store(true)
+	}
+	return absent[position.tableIndex]
+}
+
+// RecordTest notes that the lookup has read a part's own table, which a filter should then replace.
+func (p *TraceProbe) RecordTest(part *catalog.Part) {
+	hash, filters := part.Info.MetadataHash, p.filters
+	if _, ok := p.positions[hash]; ok || filters == nil {
+		return
+	}
+	filters.mutex.Lock()
+	defer filters.mutex.Unlock()
+	if filters.missed[hash]++; filters.missed[hash] != minFilterMisses {
+		return
+	}
+	if filters.due = append(filters.due, part); len(filters.due) >= minFilterParts {
+		select {
+		case filters.buildDue <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeDueParts returns the parts that need a filter. They keep their counts until the next expiry, so a failed build is
+// not repeated before it.
+func (f *traceFilters) takeDueParts() (parts []*catalog.Part) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	parts, f.due = f.due, nil
+	return parts
+}
+
+// replaceFilters closes the filters for which isDropped returns true, and adds the positions in added. A probe that still
+// reads a closed filter rules out nothing.
+func (f *traceFilters) replaceFilters(isDropped func(*traceFilter) bool, added filterPositions) {
+	positions, dropped := maps.Clone(*f.positions.Load()), map[*traceFilter]bool{}
+	maps.DeleteFunc(positions, func(_ uint64, position filterPosition) bool {
+		if _, ok := dropped[position.filter]; !ok {
+			dropped[position.filter] = isDropped(position.filter)
+		}
+		return dropped[position.filter]
+	})
+	maps.Copy(positions, added)
+	f.positions.Store(&positions)
+	for merged, isDropped := range dropped {
+		if isDropped {
+			_ = merged.file.Close() // The file has no name, so its content is gone in any case.
+		}
+	}
+}
+
+func (f *traceFilters) expireFilters() {
+	f.replaceFilters(func(merged *traceFilter) bool { return !merged.isUsed.Swap(false) }, nil)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.missed, f.due = map[uint64]int{}, nil
+}
+
+// maintainTraceFilters builds and expires filters until ctx ends.
+func (s *Store) maintainTraceFilters(ctx context.Context) {
+	filters, expiry := s.traceFilters, time.NewTicker(filterExpiryInterval)
+	defer expiry.Stop()
+	defer filters.replaceFilters(func(*traceFilter) bool { return true }, nil)
+	// last is the filter that was built last, and lastParts are its parts. It is built again with the next parts, so
+	// that filters are full although parts arrive one by one.
+	var last *traceFilter
+	var lastParts []*catalog.Part
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-expiry.C:
+			filters.expireFilters()
+			last, lastParts = nil, nil
+		case <-filters.buildDue:
+		}
+		parts := filters.takeDueParts()
+		if len(parts) == 0 {
+			continue
+		}
+		catalog.SortByTime(parts)
+		for parts = slices.Concat(lastParts, parts); len(parts) > 0; parts = parts[len(lastParts):] {
+			built, count, err := s.buildTraceFilter(ctx, parts, last)
+			if last, lastParts = built, slices.Clone(parts[:count]); err != nil {
+				s.Logger.Debug("build a trace filter", "error", err) // Lookups read the parts' own tables instead.
+				break
+			}
+			if count < len(parts) {
+				last = nil
+			}
+		}
+	}
+}
+
+// buildTraceFilter replaces the filter previous, which can be nil, with one of the first count of parts.
+func (s *Store) buildTraceFilter(ctx context.Context, parts []*catalog.Part, previous *traceFilter) (merged *traceFilter, count int, err error) {
+	task, err := s.Pool.Start(ctx, schedule.Build)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer task.Finish()
+	pacer := &pacing.Pacer{Yield: task.Yield}
+	var handles []*Handle
+	pageCount := 0
+	for ; count < len(parts) && len(handles) < tokenindex.MaxMergedTables && pageCount < maxFilterPages; count++ {
+		// A part that does not open is dead, or a lookup will report it.
+		if handle, err := s.openHandle(parts[count].ID, parts[count].Info); err == nil {
+			defer handle.Release()
+			handles, pageCount = append(handles, handle), pageCount+handle.Part.GetTracePageCount()
+		}
+		pacer.AddWork(20_000)
+	}
+	builder, merged, added := tokenindex.NewMergedBuilder(pageCount), new(traceFilter), filterPositions{}
+	for index, handle := range handles {
+		handle.Part.MergeTraceTable(builder, pacer)
+		added[handle.info.MetadataHash] = filterPosition{merged, index}
+	}
+	if len(added) == 0 {
+		return nil, count, nil
+	}
+	if err := task.Block(func() error { return s.writeTraceFilter(merged, builder) }); err != nil {
+		return nil, 0, err
+	}
+	merged.isUsed.Store(true)
+	s.traceFilters.replaceFilters(func(other *traceFilter) bool { return other == previous }, added)
+	return merged, count, nil
+}
+
+func (s *Store) writeTraceFilter(merged *traceFilter, builder *tokenindex.MergedBuilder) (err error) {
+	name := path.Join(partDirectory, "trace-filter.tmp") // Open removes it after a crash.
+	if err := s.checkFreeSpace(builder.GetSize()); err != nil {
+		return err
+	}
+	if merged.file, err = s.FS.Create(name); err != nil {
+		return err
+	}
+	writer := bufio.NewWriterSize(io.NewOffsetWriter(merged.file, 0), 256<<10)
+	merged.Merged = builder.Write(writer)
+	if err := errors.Join(writer.Flush(), s.FS.Remove(name)); err != nil {
+		return errors.Join(err, merged.file.Close())
+	}
+	return nil
+}
