@@ -130,10 +130,8 @@ func (b Breakdown) countRows(ctx context.Context, x *execution) (*Count, error) 
 // largest contains the others.
 func addTallies(counts map[Bucket]int64, replies []reply[*countResponse]) {
 	type batchBucket struct {
-		group    row.GroupID
-		node     row.NodeID
-		sequence row.Sequence
-		bucket   Bucket
+		batchID
+		bucket Bucket
 	}
 	type copyBucket struct {
 		batchBucket
@@ -147,7 +145,7 @@ func addTallies(counts map[Bucket]int64, replies []reply[*countResponse]) {
 			}
 			tallies := received.response.Tallies[index]
 			for _, tally := range tallies.Entries {
-				batch := batchBucket{owner.Group, tally.node, tally.sequence, Bucket{tally.bucketStart, tallies.Values[tally.valueIndex]}}
+				batch := batchBucket{batchID{owner.Group, tally.node, tally.sequence}, Bucket{tally.bucketStart, tallies.Values[tally.valueIndex]}}
 				copyCount := copyCounts[copyBucket{batch, tally.position}] + tally.count
 				copyCounts[copyBucket{batch, tally.position}] = copyCount
 				if previous := batchCounts[batch]; copyCount > previous {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/control"
 	"github.com/tovana/tollway/internal/failure"
@@ -18,16 +17,9 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/schedule"
-	"github.com/tovana/tollway/internal/segment"
 )
 
-// Limits on a page.
 const (
-	DefaultLimit = 1000
-	MaxLimit     = 10_000
-	// MaxPageBytes ends a page early. The page still holds the row that crosses the limit.
-	MaxPageBytes = 16 << 20
-
 	// pageBudget is the time after which a scan returns a short page with its progress.
 	pageBudget = 800 * time.Millisecond
 	// maxScanDeferral bounds how long the next page of a long scan waits while intake lacks CPU.
@@ -38,77 +30,6 @@ const (
 	catalogTimeout  = 5 * time.Second
 	frontierTimeout = 5 * time.Second
 )
-
-// Query selects rows. Start and End bound the time, in Unix nanoseconds, as [Start, End).
-type Query struct {
-	Filter string
-	// Groups is empty to select all groups.
-	Groups          []row.GroupID
-	Start, End      int64
-	Descending      bool
-	AllowIncomplete bool
-	// Snapshot is the token of an earlier answer's snapshot, or empty to take a new one.
-	Snapshot string
-}
-
-// Page is one answer.
-type Page struct {
-	// Rows holds one JSON object per row.
-	Rows [][]byte
-	// NextCursor is empty if the query has ended.
-	NextCursor string
-	// Snapshot is the token for Query.Snapshot.
-	Snapshot string
-	// Generation is the one that the query pinned at its start.
-	Generation uint64
-	Gaps       []Gap
-	Coverage   Coverage
-	Stats      segment.Stats
-
-	buffers [][]byte
-}
-
-// GetMemorySize returns the number of bytes that hold Rows.
-func (p *Page) GetMemorySize() (size int) {
-	for _, buffer := range p.buffers {
-		size += cap(buffer)
-	}
-	return size
-}
-
-// Release lets later pages reuse the memory of Rows. To call it is optional.
-func (p *Page) Release() {
-	for _, buffer := range p.buffers {
-		bufferpool.Put(buffer)
-	}
-	p.Rows, p.buffers = nil, nil
-}
-
-// Gap names a source whose rows with times in [MinTime, MaxTime] may be absent from the answer.
-type Gap struct {
-	Group row.GroupID
-	catalog.Gap
-}
-
-// Coverage describes what one page read.
-type Coverage struct {
-	// Range is the stretch of keys that the page covers completely.
-	Range row.Range
-	// ScannedTo is the time at the end of Range that the scan moves towards.
-	ScannedTo int64
-	Floor     int64
-	Groups    []row.GroupID
-	// Sources lists the scanned sources. IsTruncated is set if there were too many to list.
-	Sources     []SourceCoverage
-	IsTruncated bool
-}
-
-// SourceCoverage names a scanned source and the bounds of its rows.
-type SourceCoverage struct {
-	Group            row.GroupID
-	Kind, Name       string
-	MinTime, MaxTime int64
-}
 
 // Config holds the dependencies of an Engine.
 type Config struct {
@@ -140,35 +61,6 @@ func NewEngine(config Config) *Engine {
 	e := &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache(), catalogPages: newCatalogPageCache()}
 	e.prefetcher = &prefetcher{readPage: e.readContinuation, slots: semaphore.NewWeighted(int64(config.CoreCount))}
 	return e
-}
-
-// Start takes a snapshot and returns its first page.
-func (e *Engine) Start(ctx context.Context, query Query, limit int) (*Page, error) {
-	page, err := runQuery(ctx, e, query, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
-	if err == nil {
-		e.prefetcher.recordCursor(page.NextCursor, limit, false)
-	}
-	return page, err
-}
-
-// Continue returns the page that starts at a cursor.
-func (e *Engine) Continue(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
-	return e.prefetcher.continueQuery(ctx, encodedCursor, limit)
-}
-
-// ContinueRetained is Continue for a client that cannot handle Gone. It skips the rows that retention has passed.
-func (e *Engine) ContinueRetained(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
-	if page, err := e.Continue(ctx, encodedCursor, limit); failure.GetCode(err) != failure.Gone {
-		return page, err
-	}
-	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) {
-		run.cursor.Remaining = clampRange(run.cursor.Remaining, run.floor)
-		return run.readPage(ctx, limit)
-	})
-}
-
-func (e *Engine) readContinuation(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
-	return runCursor(ctx, e, encodedCursor, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
 }
 
 // execution is one attempt to read a snapshot from the sources of one generation.
