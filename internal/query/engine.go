@@ -51,6 +51,7 @@ type Engine struct {
 	filters      *filterCache
 	catalogPages *catalogPageCache
 	prefetcher   *prefetcher
+	predictor    statePredictor
 	// unresponsive maps the ID of a node that failed a call to the time of that failure.
 	unresponsive sync.Map
 	probeLatency journal.LatencyEstimate
@@ -59,6 +60,7 @@ type Engine struct {
 // NewEngine returns a coordinator.
 func NewEngine(config Config) *Engine {
 	e := &Engine{Config: config, admission: newAdmission(config.CoreCount), filters: newFilterCache(), catalogPages: newCatalogPageCache()}
+	e.predictor.isQuiet = map[row.GroupID]bool{}
 	e.prefetcher = &prefetcher{readPage: e.readContinuation, slots: semaphore.NewWeighted(int64(config.CoreCount))}
 	return e
 }
@@ -84,21 +86,29 @@ func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(cont
 	if err := e.validateQuery(&query); err != nil {
 		return nil, err
 	}
+	token, err := e.takeToken(&query)
+	if err != nil {
+		return nil, err
+	}
 	if e.IsIntakeStarved() {
 		if err := e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes)); err != nil {
 			return nil, err
 		}
 	}
-	release, err := e.admission.admitQuery(ctx, e.Pool.IsMachineOverloaded())
+	isOverloaded := e.Pool.IsMachineOverloaded()
+	release, err := e.admission.admitQuery(ctx, isOverloaded)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	run := execution{Engine: e, class: schedule.NewQuery, deadline: time.Now().Add(pageBudget)}
-	if err := run.openSnapshot(ctx, query); err != nil {
-		return nil, err
-	}
-	return readWithRetries(ctx, run, read)
+	return readLatestState(ctx, &run, query.Groups, !isOverloaded, func(ctx context.Context, state commitState) (*T, error) {
+		opened := run
+		if err := opened.openSnapshot(query, token, state); err != nil {
+			return nil, err
+		}
+		return readWithRetries(ctx, opened, read)
+	})
 }
 
 func runCursor[T any](ctx context.Context, e *Engine, encodedCursor string, read func(context.Context, *execution) (*T, error)) (*T, error) {
@@ -200,10 +210,15 @@ func (x *execution) reportGap(gap Gap) error {
 func (x *execution) isFirstPage() bool { return x.class == schedule.NewQuery }
 
 func (x *execution) getGroups() []row.GroupID {
-	if len(x.cursor.Query.Groups) > 0 {
-		return x.cursor.Query.Groups
+	return resolveGroups(x.generation, x.cursor.Query.Groups)
+}
+
+// resolveGroups returns groups or, if that is empty, all groups.
+func resolveGroups(generation *catalog.Generation, groups []row.GroupID) []row.GroupID {
+	if len(groups) > 0 {
+		return groups
 	}
-	groups := make([]row.GroupID, len(x.generation.Groups))
+	groups = make([]row.GroupID, len(generation.Groups))
 	for index := range groups {
 		groups[index] = row.GroupID(index)
 	}

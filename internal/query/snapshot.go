@@ -24,29 +24,72 @@ func (e *Engine) validateQuery(query *Query) error {
 	return err
 }
 
-// takeSnapshot pins the latest generation and finds the frontier of each of its unsealed shards, so that the
-// snapshot holds every row that was committed before the call.
-func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
-	catalogCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	x.cursor = cursor{Query: query, Remaining: row.NewTimeRange(query.Start, query.End)}
-	// The frontiers are requested while the leader is read, and again only if it knows other unsealed shards.
-	latestRead := make(chan error, 1)
+// commitState determines a snapshot of some groups.
+type commitState struct {
+	generation *catalog.Generation
+	// frontiers parallels unsealed, the groups' unsealed shards in generation.
+	unsealed  []*catalog.Shard
+	frontiers []journal.Frontier
+}
+
+// newEmptyState returns the state of groups in which no unsealed shard has a batch.
+func newEmptyState(generation *catalog.Generation, groups []row.GroupID) commitState {
+	state := commitState{generation: generation}
+	for _, id := range resolveGroups(generation, groups) {
+		for _, journal := range generation.Groups[id].Journals {
+			for _, shard := range journal.Shards {
+				if shard.Seal == nil {
+					state.unsealed = append(state.unsealed, shard)
+				}
+			}
+		}
+	}
+	state.frontiers = make([]journal.Frontier, len(state.unsealed))
+	return state
+}
+
+// startLeaderRead returns a channel that receives nil once the node has every edit that was committed before the call.
+func (x *execution) startLeaderRead(ctx context.Context) <-chan error {
+	result := make(chan error, 1)
 	go func() {
+		catalogCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
+		defer cancel()
 		_, err := x.Member.ReadLatest(catalogCtx)
-		latestRead <- err
+		result <- err
 	}()
-	x.generation = x.Member.Current()
-	guessed := x.listUnsealedShards()
-	frontiers := x.getFrontiers(ctx, guessed)
-	if err := <-latestRead; err != nil {
-		return err
+	return result
+}
+
+func (e *Engine) readFrontiers(ctx context.Context, state commitState) commitState {
+	ctx, cancel := context.WithTimeout(ctx, frontierTimeout)
+	defer cancel()
+	state.frontiers = e.Journals.GetFrontiers(ctx, state.unsealed)
+	return state
+}
+
+// confirmState returns a state that holds every row that was committed before the query arrived, and pins its
+// generation. It reuses the frontiers of early, which were read during leaderRead, unless the leader knows other
+// unsealed shards.
+func (x *execution) confirmState(ctx context.Context, groups []row.GroupID, early commitState, leaderRead <-chan error) (commitState, error) {
+	if err := <-leaderRead; err != nil {
+		return commitState{}, err
 	}
-	x.generation = x.Member.Pins.PinCurrent()
-	unsealed := x.listUnsealedShards()
-	if !slices.EqualFunc(unsealed, guessed, func(a, b *catalog.Shard) bool { return a.ID == b.ID }) {
-		frontiers = x.getFrontiers(ctx, unsealed)
+	state := newEmptyState(x.Member.Pins.PinCurrent(), groups)
+	if state.frontiers = early.frontiers; !slices.EqualFunc(state.unsealed, early.unsealed, func(a, b *catalog.Shard) bool { return a.ID == b.ID }) {
+		state = x.readFrontiers(ctx, state)
 	}
+	for index, shard := range state.unsealed {
+		if state.frontiers[index].Err != nil && x.Member.Current().IsShardClosed(shard.Group, shard.ID) {
+			// A newer generation needs no frontier of this shard.
+			return x.confirmState(ctx, groups, commitState{}, x.startLeaderRead(ctx))
+		}
+	}
+	return state, nil
+}
+
+// takeSnapshot starts the cursor of query on the snapshot of state.
+func (x *execution) takeSnapshot(query Query, state commitState) error {
+	x.generation, x.cursor = state.generation, cursor{Query: query, Remaining: row.NewTimeRange(query.Start, query.End), Floor: state.generation.Floor}
 	x.cursor.FirstGeneration, x.cursor.Snapshot.LastShard = x.generation.Number, x.generation.LastShard
 	oldestTime := int64(math.MaxInt64)
 	minTime := max(query.Start, x.generation.Floor)
@@ -64,11 +107,8 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 			includeRows(journal.SumSeals().Summary)
 		}
 	}
-	for index, frontier := range frontiers {
-		shard := unsealed[index]
-		if frontier.Err != nil && x.Member.Current().IsShardClosed(shard.Group, shard.ID) {
-			return x.takeSnapshot(ctx, query) // A newer generation needs no frontier of this shard.
-		}
+	for index, frontier := range state.frontiers {
+		shard := state.unsealed[index]
 		if frontier.Err != nil {
 			frontier.Prefix = catalog.Prefix{}
 			gap := catalog.Gap{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Source: catalog.FormatShard(shard.ID), Cause: frontier.Err.Error()}
@@ -79,27 +119,11 @@ func (x *execution) takeSnapshot(ctx context.Context, query Query) error {
 		includeRows(frontier.Prefix.Summary)
 		x.cursor.Snapshot.Frontiers = append(x.cursor.Snapshot.Frontiers, row.Position{Shard: shard.ID, Offset: frontier.Prefix.Length})
 	}
+	for _, gap := range x.cursor.Gaps {
+		x.cursor.PartialGroups = append(x.cursor.PartialGroups, gap.Group)
+	}
 	slices.SortFunc(x.cursor.Snapshot.Frontiers, row.Position.Compare)
 	// The snapshot has no row before oldestTime, so the floor can pass that stretch without making a cursor Gone.
 	x.cursor.OldestTime, x.cursor.Remaining = oldestTime, clampRange(x.cursor.Remaining, oldestTime)
 	return nil
-}
-
-func (x *execution) listUnsealedShards() (unsealed []*catalog.Shard) {
-	for _, id := range x.getGroups() {
-		for _, journal := range x.generation.Groups[id].Journals {
-			for _, shard := range journal.Shards {
-				if shard.Seal == nil {
-					unsealed = append(unsealed, shard)
-				}
-			}
-		}
-	}
-	return unsealed
-}
-
-func (x *execution) getFrontiers(ctx context.Context, shards []*catalog.Shard) []journal.Frontier {
-	ctx, cancel := context.WithTimeout(ctx, frontierTimeout)
-	defer cancel()
-	return x.Journals.GetFrontiers(ctx, shards)
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"math"
 	"slices"
 
@@ -23,36 +22,30 @@ func (x *execution) encodeSnapshot() string {
 	return token.encode(x.generation.Settings.CursorKey)
 }
 
-// openSnapshot starts the cursor of query, on the snapshot that it names or else on a new one.
-func (x *execution) openSnapshot(ctx context.Context, query Query) error {
-	if query.Snapshot != "" {
-		return x.reopenSnapshot(ctx, query)
+// takeToken removes the snapshot token from query and returns it, or nil. Its groups become the query's default.
+func (e *Engine) takeToken(query *Query) (*cursor, error) {
+	if query.Snapshot == "" {
+		return nil, nil
 	}
-	if err := x.takeSnapshot(ctx, query); err != nil {
-		return err
-	}
-	x.cursor.Floor = x.generation.Floor
-	for _, gap := range x.cursor.Gaps { // So far, these are the shards without a frontier.
-		x.cursor.PartialGroups = append(x.cursor.PartialGroups, gap.Group)
-	}
-	return nil
-}
-
-func (x *execution) reopenSnapshot(ctx context.Context, query Query) error {
-	token, err := x.decodeToken(query.Snapshot, snapshotToken)
+	token, err := e.decodeToken(query.Snapshot, snapshotToken)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if query.Snapshot = ""; len(query.Groups) == 0 {
 		query.Groups = token.Query.Groups
 	}
 	for _, group := range query.Groups {
 		if len(token.Query.Groups) > 0 && !slices.Contains(token.Query.Groups, group) {
-			return failure.Errorf(failure.InvalidRequest, "groups: group %d is not in the snapshot, which has the groups %v", group, token.Query.Groups)
+			return nil, failure.Errorf(failure.InvalidRequest, "groups: group %d is not in the snapshot, which has the groups %v", group, token.Query.Groups)
 		}
 	}
+	return &token, nil
+}
+
+// openSnapshot starts the cursor of query, on the snapshot of token or, if that is nil, of state.
+func (x *execution) openSnapshot(query Query, token *cursor, state commitState) error {
 	// A new snapshot has every retained row of the token's, so its bound on the oldest row holds for both.
-	if err := x.takeSnapshot(ctx, query); err != nil {
+	if err := x.takeSnapshot(query, state); err != nil || token == nil {
 		return err
 	}
 	if floor := x.Member.Current().Floor; token.Floor < query.Start && query.Start < min(floor, query.End) {
