@@ -17,6 +17,8 @@ const (
 	countChunkRows = 16 << 10
 	// countWorkers bounds the sources of one request that are counted at once.
 	countWorkers = 8
+	// yieldRows is the number of counted rows between two yields.
+	yieldRows = 64
 )
 
 var countMethod = rpc.Method[countRequest, countResponse]{Name: "query.count", Class: rpc.ClassQuery}

@@ -224,11 +224,3 @@ func resolveGroups(generation *catalog.Generation, groups []row.GroupID) []row.G
 	}
 	return groups
 }
-
-// clampRange removes the keys whose time is below minTime.
-func clampRange(keys row.Range, minTime int64) row.Range {
-	if keys.Low.Time < minTime {
-		keys.Low = row.Key{Time: minTime}
-	}
-	return keys
-}

@@ -1,36 +1,22 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"iter"
-	"slices"
-	"sync"
+	"net"
 
 	"github.com/tovana/tollway/internal/failure"
-)
-
-const (
-	// A block costs a fetch 0.4 ms or more however few rows it yields, and a replica reads the blocks of one call in
-	// sequence. So a page is fetched in one slice per scannedRowsPerSlice, which is two blocks.
-	scannedRowsPerSlice = 8192
-	maxSliceCount       = 8
-	// minSliceRows keeps a scan with few matches from making a call for each.
-	minSliceRows = 8
 )
 
 // fetchRows returns the JSON of a non-empty prefix of hits: all of them, unless they exceed MaxPageBytes. The rows
 // alias buffers that it adds to page.
 func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]byte, error) {
 	rows := make([][]byte, 0, len(hits))
-	sliceCount := max(1, min(maxSliceCount, x.CoreCount, int(page.Stats.RowsScanned/scannedRowsPerSlice), len(hits)/minSliceRows))
 	for byteCount := 0; len(rows) < len(hits) && byteCount < MaxPageBytes; {
 		pending := hits[len(rows):]
 		if len(pending[0].text) == 0 {
-			if err := x.fetchSlices(ctx, pending, sliceCount, MaxPageBytes-byteCount, page); err != nil {
+			if err := x.fetchTexts(ctx, pending, MaxPageBytes-byteCount, page); err != nil {
 				return nil, err
 			}
-			sliceCount = 1 // Only rows that exceeded their share of the bytes are left, and the page may end in them.
 		}
 		if len(pending[0].text) == 0 {
 			return nil, failure.Errorf(failure.Corrupt, "internal error: %s returned no row for a key that it matched", pending[0].source.getName())
@@ -40,95 +26,68 @@ func (x *execution) fetchRows(ctx context.Context, hits []hit, page *Page) ([][]
 	return rows, nil
 }
 
-// fetchSlices calls fetchSlice concurrently for equal slices of hits, each with its share of maxBytes. They cover
-// disjoint stretches of time, and so mostly different blocks.
-func (x *execution) fetchSlices(ctx context.Context, hits []hit, sliceCount, maxBytes int, page *Page) error {
-	buffers, errs := make([][][]byte, sliceCount), make([]error, sliceCount)
-	fetchAt := func(index int) {
-		start, end := (index*len(hits)+sliceCount-1)/sliceCount, ((index+1)*len(hits)+sliceCount-1)/sliceCount
-		buffers[index], errs[index] = x.fetchSlice(ctx, hits[start:end], maxBytes/sliceCount)
-	}
-	var fetches sync.WaitGroup
-	for index := 1; index < sliceCount; index++ {
-		fetches.Go(func() { fetchAt(index) })
-	}
-	fetchAt(0)
-	fetches.Wait()
-	page.buffers = append(page.buffers, slices.Concat(buffers...)...)
-	return cmp.Or(errs...)
+// fetchReply is a response, and the index of the hit of each of its rows.
+type fetchReply struct {
+	*fetchResponse
+	hitIndexes []int32
 }
 
-// fetchSlice sets the text of a prefix of each source's hits, and returns the buffers that hold it. Each node gets a
+// fetchTexts sets the text of the first hit that has none, and of as many others as fit in maxBytes. Each node gets a
 // share of maxBytes.
-func (x *execution) fetchSlice(ctx context.Context, hits []hit, maxBytes int) (buffers [][]byte, err error) {
-	sources, keys := groupKeys(hits)
-	replies, err := dispatch(ctx, x, sources, func(ctx context.Context, address string, sources []*source) (*fetchResponse, error) {
-		request, keyCount := &fetchRequest{Sources: getNames(sources), Class: x.class}, 0
+func (x *execution) fetchTexts(ctx context.Context, hits []hit, maxBytes int, page *Page) error {
+	sources, indexes, missingCount := groupMissingHits(hits)
+	replies, err := dispatch(ctx, x, sources, func(ctx context.Context, address string, sources []*source) (fetchReply, error) {
+		keyCount := 0
 		for _, requested := range sources {
-			request.Keys = append(request.Keys, keys[requested])
-			keyCount += len(keys[requested])
+			keyCount += len(*indexes[requested])
 		}
-		request.MaxBytes = maxBytes * keyCount / len(hits)
-		return fetchMethod.Call(ctx, x.Endpoint, address, request)
+		request := &fetchRequest{Sources: getNames(sources), Class: x.class, Rendering: x.newRendering(address, maxBytes*keyCount/missingCount)}
+		keys, hitIndexes := make(keyList, 0, keyCount), make([]int32, 0, keyCount)
+		for _, requested := range sources {
+			for _, index := range *indexes[requested] {
+				keys, hitIndexes = append(keys, hits[index].key), append(hitIndexes, index)
+			}
+			request.Keys, keys = append(request.Keys, keys), keys[len(keys):]
+		}
+		response, err := fetchMethod.Call(ctx, x.Endpoint, address, request)
+		return fetchReply{response, hitIndexes}, err
 	})
-	fetched := make(map[*source][][]byte, len(sources))
 	for _, received := range replies {
-		data := received.response.Rows
-		buffers = append(buffers, data)
-		for index, lengths := range received.response.Lengths {
-			rows := make([][]byte, len(lengths))
-			for rowIndex, length := range lengths {
-				rows[rowIndex], data = slices.Clip(data[:length]), data[length:]
-			}
-			if owner := received.sources[index]; owner != nil {
-				fetched[owner] = rows
+		page.buffers = append(page.buffers, received.response.Rows.buffers...)
+		for index, text := range received.response.Rows.rows {
+			if len(text) > 0 {
+				hits[received.response.hitIndexes[index]].text = text
 			}
 		}
 	}
-	for owner, run := range splitBySource(hits) {
-		rows := fetched[owner]
-		takenCount := min(len(run), len(rows))
-		for index := range takenCount {
-			run[index].text = rows[index]
-		}
-		fetched[owner] = rows[takenCount:]
-	}
-	return buffers, err
+	return err
 }
 
-// groupKeys returns the sources of hits in the order of their first hit, and the keys of each.
-func groupKeys(hits []hit) (sources []*source, keys map[*source]keyList) {
-	counts := map[*source]int{}
-	for owner, run := range splitBySource(hits) {
-		if counts[owner] += len(run); counts[owner] == len(run) {
-			sources = append(sources, owner)
-		}
-	}
-	keys = make(map[*source]keyList, len(sources))
-	unused := make(keyList, len(hits))
-	for _, owner := range sources {
-		keys[owner], unused = unused[:0], unused[counts[owner]:]
-	}
-	for owner, run := range splitBySource(hits) {
-		list := keys[owner]
-		for index := range run {
-			list = append(list, run[index].key)
-		}
-		keys[owner] = list
-	}
-	return sources, keys
+// newRendering returns the options for the replica at address. A dense query decodes few blocks, and is often read
+// ahead, so it keeps to one core. Compression saves time on a network, but not within one host.
+func (x *execution) newRendering(address string, maxBytes int) rendering {
+	host, _, _ := net.SplitHostPort(address) // Peer addresses are validated when a node starts.
+	ownHost, _, _ := net.SplitHostPort(x.Endpoint.Address())
+	return rendering{MaxBytes: maxBytes, IsParallel: !x.cursor.IsDense, IsCompressed: host != ownHost}
 }
 
-// splitBySource iterates over the runs of consecutive hits that have one source.
-func splitBySource(hits []hit) iter.Seq2[*source, []hit] {
-	return func(yield func(*source, []hit) bool) {
-		for start, end := 0, 0; start < len(hits); start = end {
-			for end < len(hits) && hits[end].source == hits[start].source {
-				end++
-			}
-			if !yield(hits[start].source, hits[start:end]) {
-				return
-			}
+// groupMissingHits returns the sources of the hits without text, in the order of their first such hit, and the
+// indexes of those hits.
+func groupMissingHits(hits []hit) (sources []*source, indexes map[*source]*[]int32, missingCount int) {
+	indexes = map[*source]*[]int32{}
+	var owner *source
+	var owned *[]int32
+	for index := range hits {
+		if len(hits[index].text) > 0 {
+			continue
 		}
+		if hits[index].source != owner {
+			if owner = hits[index].source; indexes[owner] == nil {
+				sources, indexes[owner] = append(sources, owner), new([]int32)
+			}
+			owned = indexes[owner]
+		}
+		*owned, missingCount = append(*owned, int32(index)), missingCount+1
 	}
+	return sources, indexes, missingCount
 }

@@ -48,8 +48,20 @@ type scanRequest struct {
 	Budget     time.Duration
 	// IsRefusable is set in the first round of a new query.
 	IsRefusable bool
-	// IsLookup asks for scanResponse.Rows.
-	IsLookup bool
+	// RowCount is the number of matches whose rows are returned too, which spares the round trip of a fetch.
+	RowCount  int
+	Rendering rendering
+}
+
+// rendering says how a replica writes rows.
+type rendering struct {
+	_ struct{} `cbor:",toarray"`
+	// MaxBytes bounds the rows, but the first key of the first source always yields one.
+	MaxBytes int
+	// IsParallel lets the replica use its idle cores.
+	IsParallel bool
+	// IsCompressed asks for S2 on the wire.
+	IsCompressed bool
 }
 
 // scanResponse holds the result over all sources that are not in Failures.
@@ -60,28 +72,42 @@ type scanResponse struct {
 	Failures  sourceFailures
 	// IsStarved is set if the scan was long, and mostly waited for a core.
 	IsStarved bool
-	// Rows parallels the Matches of a lookup, or is empty. It holds their JSON or nil, and spares the round trip of a fetch.
-	Rows [][]byte
+	// Rows parallels a prefix of Matches.
+	Rows rowList `cbor:"-"`
+}
+
+// scanFields has the fields of a scanResponse without its methods.
+type scanFields scanResponse
+
+func (r *scanResponse) AppendBinary(dst []byte) ([]byte, error) {
+	return r.Rows.appendMessage(dst, (*scanFields)(r))
+}
+
+func (r *scanResponse) UnmarshalBinary(data []byte) error {
+	return r.Rows.readMessage(data, (*scanFields)(r))
 }
 
 type fetchRequest struct {
 	Sources []sourceName
 	// Keys holds the keys to fetch from each source, in page order.
-	Keys  []keyList
-	Class schedule.Class
-	// MaxBytes bounds the response. The first source always yields a row.
-	MaxBytes int
+	Keys      []keyList
+	Class     schedule.Class
+	Rendering rendering
 }
 
-// fetchResponse holds the JSON of a prefix of each source's keys.
 type fetchResponse struct {
-	Rows []byte `cbor:"-"`
-	// Lengths holds, for each source, the length of each of its rows in Rows.
-	Lengths  [][]uint32
+	// Rows parallels the keys of all sources.
+	Rows     rowList
 	Failures sourceFailures
 }
 
-func (r *fetchResponse) GetPayload() *[]byte { return &r.Rows }
+func (r *fetchResponse) AppendBinary(dst []byte) ([]byte, error) {
+	return r.Rows.appendMessage(dst, r.Failures)
+}
+
+func (r *fetchResponse) UnmarshalBinary(data []byte) error {
+	return r.Rows.readMessage(data, &r.Failures)
+}
 
 var errMalformedList = errors.New("list of keys is malformed")
 

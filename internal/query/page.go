@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
-	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment"
 )
@@ -16,6 +15,9 @@ const (
 	maxCoverageSources = 100
 	// denseRatio is the most rows that a dense page scans for each that it returns.
 	denseRatio = 5
+	// A lookup gets up to maxLookupRows rows, and about maxLookupBytes, from each node with the keys.
+	maxLookupRows  = 64
+	maxLookupBytes = 256 << 10
 )
 
 // hit is a matching key and a source that holds its row.
@@ -37,7 +39,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
 	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), map[sourceName]*source{}}
-	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
+	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && segment.IsLookup(expression) {
 		budget.rowCount, x.isLookup = maxRowBudget, true
 	}
 	for !remaining.IsEmpty() && len(hits) < limit {
@@ -48,7 +50,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		}
 		// The key after the last row tells whether the query has ended, and where the next page starts.
 		var scanned row.Range
-		if hits, scanned, err = x.scanRound(ctx, planned, hits, limit+1, &page.Stats); err != nil {
+		if hits, scanned, err = x.scanRound(ctx, planned, hits, limit+1, page); err != nil {
 			return nil, err
 		}
 		remaining = skipRange(remaining, scanned, descending)
@@ -90,34 +92,34 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	return page, nil
 }
 
-// isLookup reports whether only rows with one trace ID match. Filters then rule out nearly every source, so one wide
-// round is cheaper than several growing ones.
-func isLookup(expression *filter.Expression) bool {
-	if expression.Operator != filter.OperatorPredicate {
-		return expression.Operator == filter.OperatorAnd && slices.ContainsFunc(expression.Operands, isLookup)
-	}
-	tokens, _ := expression.Predicate.GetRequiredTokens(row.KindID)
-	return expression.Predicate.Name == "trace_id" && len(tokens) > 0
-}
-
 func (x *execution) newGoneError() error {
 	return failure.Errorf(failure.Gone, "the cursor needs rows from %s, but retention has passed them; the floor is %s",
 		row.AppendTime(nil, x.cursor.Remaining.Low.Time), row.AppendTime(nil, x.floor))
 }
 
 // scanRound appends the round's distinct keys to hits until it has limit, and returns the stretch that it covered.
-func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, limit int, stats *segment.Stats) ([]hit, row.Range, error) {
+func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, limit int, page *Page) ([]hit, row.Range, error) {
 	descending, missingCount := x.cursor.Query.Descending, limit-len(hits)
-	if stats.RowsScanned == 0 {
+	if page.Stats.RowsScanned == 0 {
 		// A group's shards get equal shares of its rows, so each needs to find only twice its share of the keys. If
 		// that is too few, the next round asks for all.
 		missingCount = min(missingCount, 2*missingCount/countParallelShards(planned.sources)+1)
 	}
-	isRefusable := x.isFirstPage() && *stats == segment.Stats{}
-	replies, err := dispatch(ctx, x, planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
-		return scanMethod.Call(ctx, x.Endpoint, address, &scanRequest{
-			x.newSelection(sources, planned.keys), descending, missingCount, max(time.Until(x.deadline), minScanBudget), isRefusable, x.isLookup,
-		})
+	isRefusable := x.isFirstPage() && page.Stats == segment.Stats{}
+	rowCount, maxBytes := limit-1-len(hits), MaxPageBytes-page.GetMemorySize() // The last key is not a row of the page.
+	canAvoidFetch := maxBytes > 0 && x.cursor.Snapshot.Base == nil && (len(hits) == 0 || len(hits[len(hits)-1].text) > 0)
+	replies, err := dispatch(ctx, x.chooseRouting(planned), planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
+		request := &scanRequest{
+			Selection: x.newSelection(sources, planned.keys), Descending: descending, Limit: missingCount,
+			Budget: max(time.Until(x.deadline), minScanBudget), IsRefusable: isRefusable,
+		}
+		// The matches of a node that has every source reach the page, and so do the few of a lookup.
+		if canAvoidFetch && len(sources) == len(planned.sources) {
+			request.RowCount, request.Rendering = rowCount, x.newRendering(address, maxBytes)
+		} else if x.isLookup {
+			request.RowCount, request.Rendering = maxLookupRows, x.newRendering(address, maxLookupBytes)
+		}
+		return scanMethod.Call(ctx, x.Endpoint, address, request)
 	})
 	if err != nil {
 		return nil, row.Range{}, err
@@ -125,21 +127,30 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 	// Only the stretch that every replica finished is complete.
 	scanned := planned.keys
 	for _, received := range replies {
-		stats.Add(received.response.Stats)
+		page.Stats.Add(received.response.Stats)
+		page.buffers = append(page.buffers, received.response.Rows.buffers...)
 		x.isStarved = x.isStarved || received.response.IsStarved
-		switch rest := received.response.Remaining; {
-		case rest.IsEmpty():
-		case descending && rest.High.Compare(scanned.Low) > 0:
-			scanned.Low = rest.High
-		case !descending && rest.Low.Compare(scanned.High) < 0:
-			scanned.High = rest.Low
-		}
+		scanned = excludeRemaining(scanned, received.response.Remaining, descending)
 	}
 	earlierCount := len(hits)
 	if hits, err = mergeMatches(replies, scanned, descending, hits, limit); err == nil && x.cursor.Snapshot.Base != nil {
 		return x.dropDeliveredHits(ctx, hits, earlierCount, scanned, limit)
 	}
 	return hits, scanned, err
+}
+
+// chooseRouting returns the execution by whose hints the replicas of a round are ranked. A first page reads this
+// node's own copies if they are all that the round needs, which spares its round trips and the transfer of rows.
+func (x *execution) chooseRouting(planned round) *execution {
+	copysets := x.generation.Copysets
+	if !x.isFirstPage() || slices.ContainsFunc(planned.sources, func(needed *source) bool {
+		return needed.part == nil || !slices.Contains(copysets[needed.part.Copyset].Nodes, x.Self)
+	}) {
+		return x
+	}
+	local := *x
+	local.cursor.IsDense = true
+	return &local
 }
 
 // countParallelShards returns the greatest number of unsealed shards that one group has in sources, and at least 1.
@@ -168,7 +179,7 @@ func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending 
 	var streams []stream
 	for _, received := range replies {
 		if len(received.response.Matches) > 0 {
-			streams = append(streams, stream{received.response.Matches, received.sources, received.response.Rows})
+			streams = append(streams, stream{received.response.Matches, received.sources, received.response.Rows.rows})
 		}
 	}
 	var positions []row.Position
@@ -201,22 +212,6 @@ func mergeMatches(replies []reply[*scanResponse], scanned row.Range, descending 
 		}
 	}
 	return hits, nil
-}
-
-// skipRange removes scanned, which starts at the scan position, from remaining.
-func skipRange(remaining, scanned row.Range, descending bool) row.Range {
-	if descending {
-		return row.Range{Low: remaining.Low, High: scanned.Low}
-	}
-	return row.Range{Low: scanned.High, High: remaining.High}
-}
-
-// resumeAt returns the part of keys that a scan visits from key on.
-func resumeAt(keys row.Range, key row.Key, descending bool) row.Range {
-	if descending {
-		return row.Range{Low: keys.Low, High: key.Successor()}
-	}
-	return row.Range{Low: key, High: keys.High}
 }
 
 // getCoveredRange returns the stretch between two scan positions, extended over the part of the query's range that

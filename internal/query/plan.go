@@ -10,6 +10,7 @@ import (
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
 )
 
 // The sources that one round opens, and so a page's memory, are bounded whatever the range. The bound grows with a
@@ -73,7 +74,7 @@ type round struct {
 // planRound returns the next stretch of remaining. It has the sources whose bounds span the scan position, and
 // those that the scan enters next, up to rowBudget rows. The stretch ends where the first other source begins.
 func (x *execution) planRound(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
-	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && isLookup(expression) {
+	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && segment.IsLookup(expression) {
 		// The ordinary plan does not need every copyset, and names the source that is unreadable.
 		planned, err := x.planLookupRound(ctx, remaining, rowBudget)
 		if _, isUnreadable := errors.AsType[*unreadableError](err); !isUnreadable {

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 
-	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
@@ -57,9 +56,7 @@ func (p *Page) GetMemorySize() (size int) {
 
 // Release lets later pages reuse the memory of Rows. To call it is optional.
 func (p *Page) Release() {
-	for _, buffer := range p.buffers {
-		bufferpool.Put(buffer)
-	}
+	releaseBuffers(p.buffers)
 	p.Rows, p.buffers = nil, nil
 }
 

@@ -2,28 +2,17 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
-	"github.com/tovana/tollway/internal/bufferpool"
-	"github.com/tovana/tollway/internal/failure"
-	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
 	"github.com/tovana/tollway/internal/store"
 )
 
-const (
-	// expectedRowBytes sizes the buffer of a fetch, which grows when less than rowHeadroom is left.
-	expectedRowBytes = 1024
-	rowHeadroom      = 16 << 10
-	// yieldRows is the number of counted rows between two yields.
-	yieldRows = 64
-	// A lookup with at most maxLookupRows matches on a node gets about maxLookupBytes of their rows with the keys.
-	maxLookupRows  = 64
-	maxLookupBytes = 256 << 10
-)
+// maxHelperCount bounds the idle cores that one request uses besides its own.
+const maxHelperCount = 7
 
 // replica answers coordinators' scans and fetches from the node's own files.
 type replica struct {
@@ -52,6 +41,7 @@ func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Conte
 type session struct {
 	*replica
 	task     *schedule.Task
+	class    schedule.Class
 	names    []sourceName
 	handles  []*store.Handle
 	failures sourceFailures
@@ -59,7 +49,7 @@ type session struct {
 
 func (r *replica) startSession(ctx context.Context, class schedule.Class, names []sourceName) (*session, error) {
 	task, err := r.store.Pool.Start(ctx, class)
-	return &session{replica: r, task: task, names: names, failures: sourceFailures{}}, err
+	return &session{replica: r, task: task, class: class, names: names, failures: sourceFailures{}}, err
 }
 
 func (s *session) close() {
@@ -96,115 +86,70 @@ func (s *session) recordFailure(index int, err error) {
 	}
 }
 
-// readAll calls read with every source that opens, and again without each source that read reports as failed.
-// indexes maps the positions in sources to those in the request.
-func (s *session) readAll(ctx context.Context, read func(sources []segment.Source, indexes []int) error) error {
-	var sources []segment.Source
-	var indexes []int
+// worker is the state of one goroutine of a session.
+type worker struct {
+	task *schedule.Task
+	// sources parallels the session's names, with nil for each that has failed.
+	sources []segment.Source
+	rowBuffers
+}
+
+// openAll returns the worker of the session's own task.
+func (s *session) openAll(ctx context.Context) *worker {
+	own := &worker{task: s.task, sources: make([]segment.Source, len(s.names))}
 	for index := range s.names {
-		if opened := s.open(ctx, index); opened != nil {
-			sources, indexes = append(sources, opened), append(indexes, index)
-		}
+		own.sources[index] = s.open(ctx, index)
 	}
-	for ctx.Err() == nil {
-		err := read(sources, indexes)
-		failed, ok := errors.AsType[*segment.SourceError](err)
-		if !ok {
-			return err
-		}
-		s.recordFailure(indexes[failed.Index], failed.Err)
-		sources, indexes = slices.Delete(sources, failed.Index, failed.Index+1), slices.Delete(indexes, failed.Index, failed.Index+1)
-	}
-	return ctx.Err()
+	return own
 }
 
-func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
-	if request.IsRefusable && r.store.Pool.IsCongested() {
-		return nil, failure.Errorf(failure.Overloaded, "node %d, which serves the query's groups, has too many scans waiting", r.store.Self.Node)
-	}
-	selected, deadline := &request.Selection, time.Now().Add(request.Budget)
-	expression, err := r.filters.parse(selected.Filter)
-	if err != nil {
-		return nil, err
-	}
-	r.indexes.recordScan(selected.Sources, expression)
-	s, err := r.startSession(ctx, selected.Class, selected.Sources)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
-	var result segment.ScanResult
-	var rows [][]byte
-	err = s.readAll(ctx, func(sources []segment.Source, indexes []int) (err error) {
-		result, err = segment.Scan(sources, segment.ScanRequest{
-			Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending,
-			Limit: request.Limit, Yield: s.task.Yield,
-			// A scan that waited past its deadline still does enough work to be worth the round.
-			ShouldStop: func() bool { return s.task.HasRunLong() && time.Now().After(deadline) },
-		})
-		if request.IsLookup && len(result.Matches) <= maxLookupRows {
-			rows = s.fetchMatches(result.Matches, sources, indexes)
-		}
-		for index := range result.Matches {
-			result.Matches[index].Source = indexes[result.Matches[index].Source]
-		}
-		return err
-	})
-	return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
-}
+func (s *session) countIdleCores() int { return min(s.store.Pool.CountIdleSlots(), maxHelperCount) }
 
-// fetchMatches returns the JSON of each of matches, or nil after an error or maxLookupBytes. A fetch reads those rows.
-func (s *session) fetchMatches(matches []segment.Match, sources []segment.Source, indexes []int) [][]byte {
-	rows, isFetched := make([][]byte, len(matches)), make([]bool, len(matches))
-	var text []byte
-	for first, match := range matches {
-		if isFetched[first] || len(text) > maxLookupBytes {
-			continue
-		}
-		var keys []row.Key
-		var rowIndexes []int
-		for index, other := range matches {
-			if other.Source == match.Source {
-				keys, rowIndexes, isFetched[index] = append(keys, other.Key), append(rowIndexes, index), true
+// runSteps calls step with the indexes from 0 to stepCount-1, in order, until a call returns false. own shares the
+// steps with up to helperCount helpers, so calls can overlap. It returns all workers.
+func (s *session) runSteps(ctx context.Context, own *worker, helperCount, stepCount int, step func(w *worker, index int) bool) []*worker {
+	var startedCount atomic.Int64
+	work := func(w *worker) {
+		for index := int(startedCount.Add(1) - 1); index < stepCount; index = int(startedCount.Add(1) - 1) {
+			if !step(w, index) {
+				startedCount.Store(int64(stepCount))
 			}
 		}
-		start := len(text)
-		_ = segment.FetchJSON(sources[match.Source], keys, s.names[indexes[match.Source]].Group, &text, s.task.Yield, func() bool {
-			rows[rowIndexes[0]], rowIndexes, start = slices.Clip(text[start:]), rowIndexes[1:], len(text)
-			return len(text) <= maxLookupBytes
+	}
+	workers := make([]*worker, 1+min(helperCount, stepCount/2))
+	if workers[0] = own; len(workers) == 1 {
+		work(own)
+		return workers
+	}
+	slotCtx, cancel := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	for index := 1; index < len(workers); index++ {
+		helpers.Go(func() {
+			if task, err := s.store.Pool.Start(slotCtx, s.class); err == nil {
+				defer task.Finish()
+				if workers[index] = s.newHelper(ctx, own, task); workers[index] != nil {
+					work(workers[index])
+				}
+			}
 		})
 	}
-	return rows
+	work(own)
+	cancel()
+	_ = own.task.Block(func() error { helpers.Wait(); return nil }) // A helper may need this slot to finish.
+	return slices.DeleteFunc(workers, func(w *worker) bool { return w == nil })
 }
 
-func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetchResponse, error) {
-	s, err := r.startSession(ctx, request.Class, request.Sources)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
-	keyCount := 0
-	for _, keys := range request.Keys {
-		keyCount += len(keys)
-	}
-	response := &fetchResponse{bufferpool.Get(keyCount*expectedRowBytes + rowHeadroom)[:0], make([][]uint32, len(request.Sources)), s.failures}
-	for index, name := range request.Sources {
-		if len(response.Rows) > request.MaxBytes {
-			break
-		}
-		opened := s.open(ctx, index)
-		if opened == nil {
-			continue
-		}
-		lengths, start := make([]uint32, 0, len(request.Keys[index])), len(response.Rows)
-		err := segment.FetchJSON(opened, request.Keys[index], name.Group, &response.Rows, s.task.Yield, func() bool {
-			lengths, start = append(lengths, uint32(len(response.Rows)-start)), len(response.Rows)
-			response.Rows = bufferpool.Grow(response.Rows, rowHeadroom)
-			return len(response.Rows) <= request.MaxBytes
-		})
-		if response.Lengths[index] = lengths; err != nil {
-			s.recordFailure(index, err)
+// newHelper returns a worker with the sources of own, or nil if one fails to open. A journal's prefix is bound to the
+// task that opened it.
+func (s *session) newHelper(ctx context.Context, own *worker, task *schedule.Task) *worker {
+	helper := &worker{task: task, sources: slices.Clone(own.sources)}
+	for index, name := range s.names {
+		if name.Info == nil && own.sources[index] != nil {
+			var err error
+			if helper.sources[index], err = s.indexes.getPrefix(ctx, task, name.Shard, name.Length); err != nil {
+				return nil
+			}
 		}
 	}
-	return response, nil
+	return helper
 }

@@ -47,9 +47,14 @@ type roundResult struct {
 func (b *roundBudget) grow(last roundResult) {
 	passedRows := b.countPassedRows(last.covered)
 	base := float64(max(b.rowCount, uint64(last.rowsScanned), passedRows))
-	growth := min(roundGrowth, float64(last.timeLeft)/float64(max(1, last.duration)))
-	if last.hitCount >= minSampleSize {
-		growth = min(growth, budgetMargin*float64(last.missingCount)/float64(last.hitCount))
-	}
+	growth := min(estimateGrowth(last.hitCount, last.missingCount), float64(last.timeLeft)/float64(max(1, last.duration)))
 	b.rowCount = uint64(min(maxRowBudget, base*max(1, growth)))
+}
+
+// estimateGrowth returns the factor by which the rows that hold missingCount more hits exceed those that held hitCount.
+func estimateGrowth(hitCount, missingCount int) float64 {
+	if hitCount < minSampleSize {
+		return roundGrowth
+	}
+	return min(roundGrowth, budgetMargin*float64(missingCount)/float64(hitCount))
 }
