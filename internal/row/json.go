@@ -63,10 +63,7 @@ func (e *JSONEncoder) Append(dst []byte, group GroupID, r Row) []byte {
 
 // AppendHead appends the part of a row that precedes its own record.
 func (e *JSONEncoder) AppendHead(dst []byte, group GroupID, key *Key, shared Record) []byte {
-	if e.shared == nil || e.cacheSize > maxJSONCacheSize {
-		e.shared, e.layouts, e.cacheSize = map[string]*sharedFragment{}, map[string]*JSONLayout{}, 0
-		e.requests = make([]requestFragment, 1)
-	}
+	e.limitCache()
 	if len(e.requests) == 1 && len(e.shared) > 0 { // An encoder of one row needs no cache.
 		e.requests = make([]requestFragment, cachedRequestCount)
 	}
@@ -81,6 +78,14 @@ func (e *JSONEncoder) AppendHead(dst []byte, group GroupID, key *Key, shared Rec
 	}
 	dst = appendDecimal(append(e.appendTime(dst, key.Time), request.text...), uint64(key.Index))
 	return append(appendDecimal(append(dst, `,"group":`...), uint64(group)), request.shared.text...)
+}
+
+// limitCache creates the cache, or replaces it if it is full.
+func (e *JSONEncoder) limitCache() {
+	if e.shared == nil || e.cacheSize > maxJSONCacheSize {
+		e.shared, e.layouts, e.cacheSize = map[string]*sharedFragment{}, map[string]*JSONLayout{}, 0
+		e.requests = make([]requestFragment, 1)
+	}
 }
 
 func (e *JSONEncoder) appendTime(dst []byte, unixNanoseconds int64) []byte {
@@ -118,10 +123,11 @@ func appendSection(dst []byte, record Record, section Section) []byte {
 	return dst
 }
 
-// GetLayout returns the layout of an own record. It must follow a call of AppendHead.
+// GetLayout returns the layout of an own record.
 func (e *JSONEncoder) GetLayout(shape Shape) *JSONLayout {
 	layout := e.layouts[string(shape)]
 	if layout == nil {
+		e.limitCache()
 		layout = newJSONLayout(shape)
 		e.layouts[string(shape)] = layout
 		e.cacheSize += 2*len(shape) + 48*(1+len(layout.Members))

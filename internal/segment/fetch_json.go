@@ -12,36 +12,61 @@ import (
 // of a query with fewer is unlikely to need the block.
 const minCachingRows = 256
 
+// maxPendingRows is the number of rows of a block that are written together, one field at a time.
+const maxPendingRows = 128
+
 // FetchJSON is Fetch, except that it appends each row to *dst as row.AppendJSON does, and then calls visit, which may
 // replace *dst. It writes the values of a part straight from their columns. yield is optional.
 func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
 	r := rendererPool.Get().(*renderer)
-	defer rendererPool.Put(r)
-	defer r.leaveBlock()
+	defer r.release()
 	pacer := &pacing.Pacer{Yield: yield}
+	r.output = jsonOutput{group, dst, pacer, visit}
 	find := source.newRowFinder(pacer)
 	for index := range keys {
 		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
 			return err
 		}
-		if reader.journal == nil && reader.block != r.block {
+		if reader.journal != nil {
+			own, err := reader.readRecord(rowIndex, nil)
+			if err != nil || !r.output.emitRow(r.encoder.AppendOwn(r.encoder.AppendHead(*dst, group, &keys[index], reader.getShared(rowIndex)), own)) {
+				return err
+			}
+			continue
+		}
+		if (reader.block != r.block || r.pendingCount == maxPendingRows) && !r.flushRows() {
+			return nil
+		}
+		if reader.block != r.block {
 			r.enterBlock(reader.block, keys[index:])
 		}
-		text, err := r.appendOwn(r.encoder.AppendHead(*dst, group, &keys[index], reader.getShared(rowIndex)), reader, rowIndex)
-		if err != nil {
+		if err := r.addRow(reader, rowIndex, &keys[index]); err != nil {
 			return err
 		}
-		pacer.AddWork(len(text) - len(*dst))
-		if *dst = text; !visit() {
-			break
-		}
 	}
+	r.flushRows()
 	return nil
+}
+
+// jsonOutput holds the arguments of FetchJSON that receive its rows.
+type jsonOutput struct {
+	group row.GroupID
+	dst   *[]byte
+	pacer *pacing.Pacer
+	visit func() bool
+}
+
+// emitRow delivers text, which is *o.dst and one more row. It reports whether the fetch continues.
+func (o *jsonOutput) emitRow(text []byte) bool {
+	o.pacer.AddWork(len(text) - len(*o.dst))
+	*o.dst = text
+	return o.visit()
 }
 
 // renderer holds the reusable state for writing rows as JSON.
 type renderer struct {
+	output  jsonOutput
 	encoder row.JSONEncoder
 	writer  column.JSONWriter
 	block   *block
@@ -51,23 +76,49 @@ type renderer struct {
 	// shapes is indexed like block.shapes, and fields holds their fields.
 	shapes []shapeRenderer
 	fields []column.JSONField
+	// pending starts with the pendingCount rows that await flushRows.
+	pending      [maxPendingRows]pendingRow
+	pendingCount int
+}
+
+type pendingRow struct {
+	// own is the text of the own record.
+	own    column.JSONRow
+	key    *row.Key
+	shared row.Record
+	shape  *shapeRenderer
 }
 
 // shapeRenderer has no layout until its shape is used.
 type shapeRenderer struct {
 	layout *row.JSONLayout
 	fields []column.JSONField
+	// rows and ranks list the pending rows of the shape whose fields are not written yet.
+	rows  []*column.JSONRow
+	ranks []uint32
 }
 
 var rendererPool = sync.Pool{New: func() any { return new(renderer) }}
+
+// release drops the references to the caller's memory and to the source, and returns r to its pool.
+func (r *renderer) release() {
+	r.leaveBlock()
+	for index := range r.pending {
+		r.pending[index].key, r.pending[index].shared = nil, row.Record{}
+	}
+	r.output = jsonOutput{}
+	rendererPool.Put(r)
+}
 
 // leaveBlock drops every reference to the current block.
 func (r *renderer) leaveBlock() {
 	r.writer.Reset()
 	r.pooled.release()
-	clear(r.shapes)
+	for index, shape := range r.shapes {
+		r.shapes[index] = shapeRenderer{rows: shape.rows[:0], ranks: shape.ranks[:0]}
+	}
 	clear(r.fields)
-	r.block, r.fields = nil, r.fields[:0]
+	r.block, r.shapes, r.fields, r.pendingCount = nil, r.shapes[:0], r.fields[:0], 0
 }
 
 // enterBlock makes b, which has the first of keys, the current block.
@@ -85,26 +136,52 @@ func (r *renderer) loadColumn(reader *partReader, columnIndex int) (*column.Colu
 	return r.pooled.loadColumn(reader, columnIndex)
 }
 
-// appendOwn appends the own record of a row of the reader's current block, and the end of the row.
-func (r *renderer) appendOwn(dst []byte, reader *partReader, rowIndex int) ([]byte, error) {
-	if reader.journal != nil {
-		own, err := reader.readRecord(rowIndex, nil)
-		return r.encoder.AppendOwn(dst, own), err
-	}
+// addRow makes a row of the reader's current block pending.
+func (r *renderer) addRow(reader *partReader, rowIndex int, key *row.Key) error {
 	location := r.block.rows[rowIndex]
-	shape := &r.shapes[location.shapeIndex]
+	shape, pending := &r.shapes[location.shapeIndex], &r.pending[r.pendingCount]
 	if shape.layout == nil {
-		stored, start := &r.block.shapes[location.shapeIndex], len(r.fields)
-		layout := r.encoder.GetLayout(reader.dictionary.shapes[stored.code])
-		for _, member := range layout.Members {
-			run := stored.runs[member.FieldIndex]
-			values, err := r.loadColumn(reader, int(run.columnIndex))
-			if err != nil {
-				return nil, err
-			}
-			r.fields = append(r.fields, r.writer.NewField(member.Prefix, values, run.start))
+		if err := r.bindShape(reader, shape, &r.block.shapes[location.shapeIndex]); err != nil {
+			return err
 		}
-		*shape = shapeRenderer{layout, r.fields[start:]}
 	}
-	return append(r.writer.AppendRow(dst, shape.fields, uint32(location.rank), r.block.times[rowIndex]), shape.layout.Suffix...), nil
+	pending.own.Text, pending.own.Time = pending.own.Text[:0], key.Time
+	pending.key, pending.shared, pending.shape = key, reader.getShared(rowIndex), shape
+	shape.rows, shape.ranks = append(shape.rows, &pending.own), append(shape.ranks, uint32(location.rank))
+	r.pendingCount++
+	return nil
+}
+
+// bindShape sets the layout and the fields of shape, and loads their columns.
+func (r *renderer) bindShape(reader *partReader, shape *shapeRenderer, stored *shapeLayout) error {
+	layout, start := r.encoder.GetLayout(reader.dictionary.shapes[stored.code]), len(r.fields)
+	for _, member := range layout.Members {
+		run := stored.runs[member.FieldIndex]
+		values, err := r.loadColumn(reader, int(run.columnIndex))
+		if err != nil {
+			return err
+		}
+		r.fields = append(r.fields, r.writer.NewField(member.Prefix, values, run.start))
+	}
+	shape.layout, shape.fields = layout, r.fields[start:]
+	return nil
+}
+
+// flushRows emits the pending rows. It reports whether the fetch continues.
+func (r *renderer) flushRows() bool {
+	for index := range r.pending[:r.pendingCount] {
+		pending := &r.pending[index]
+		if shape := pending.shape; len(shape.rows) > 0 {
+			for fieldIndex := range shape.fields {
+				r.writer.AppendField(shape.rows, shape.ranks, &shape.fields[fieldIndex])
+			}
+			shape.rows, shape.ranks = shape.rows[:0], shape.ranks[:0]
+		}
+		text := r.encoder.AppendHead(*r.output.dst, r.output.group, pending.key, pending.shared)
+		if !r.output.emitRow(append(append(text, pending.own.Text...), pending.shape.layout.Suffix...)) {
+			return false
+		}
+	}
+	r.pendingCount = 0
+	return true
 }

@@ -1,6 +1,7 @@
 package column
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -27,7 +28,8 @@ func (t *shortText) setText(text []byte) {
 
 // putText writes the text and some more bytes to dst, and returns its length.
 func (t *shortText) putText(dst *shortText) int {
-	*(*[16]byte)(dst[:]), *(*[16]byte)(dst[16:]) = [16]byte(t[:]), [16]byte(t[16:])
+	*(*[16]byte)(dst[:]) = [16]byte(t[:])
+	*(*[16]byte)(dst[16:]) = [16]byte(t[16:])
 	return t.getLength()
 }
 
@@ -51,6 +53,7 @@ type JSONWriter struct {
 	entries       []shortText
 	columnEntries map[*Column][]shortText
 	buffer        []byte
+	numbers       []uint64
 }
 
 // Reset invalidates the writer's fields.
@@ -79,42 +82,94 @@ func (w *JSONWriter) NewField(prefix string, c *Column, start uint32) JSONField 
 	return field
 }
 
-// AppendRow appends the prefix and the value at offset rank of each field, for a row with the time rowTime.
-func (w *JSONWriter) AppendRow(dst []byte, fields []JSONField, rank uint32, rowTime int64) []byte {
-	for {
-		if dst, fields = appendShortFields(dst, fields, rank); len(fields) == 0 {
-			return dst
+// JSONRow is the text of a row with the time Time.
+type JSONRow struct {
+	Text []byte
+	Time int64
+}
+
+// AppendField appends to each of rows the field's prefix, and its value at the offset that ranks has for that row. One
+// loop per field takes half the instructions of one per row, and its branches are predictable.
+func (w *JSONWriter) AppendField(rows []*JSONRow, ranks []uint32, field *JSONField) {
+	c := field.column
+	w.numbers = resize(w.numbers, len(rows))
+	switch {
+	case !field.isShort:
+		for index, target := range rows {
+			w.appendValue(target, field, ranks[index])
 		}
-		field := &fields[0]
-		dst = slices.Grow(append(dst, field.prefix...), fieldMargin)
-		c, entryIndex, start := field.column, field.column.GetEntryIndex(field.start+rank), len(dst)
-		if c.representation == entriesTemplated {
-			dst = row.FinishStringJSON(c.templates.appendEntry(append(dst, '"'), entryIndex), start+1)
+		return
+	case c.IsDictionary:
+		c.codes.gatherNumbers(w.numbers, field.start, ranks)
+	default:
+		c.numbers.gatherNumbers(w.numbers, field.start, ranks)
+	}
+	for index := 0; index < len(rows); index++ {
+		if c.IsDictionary {
+			index += appendShortEntries(rows[index:], w.numbers[index:], field)
 		} else {
-			dst = row.AppendValueJSON(dst, c.GetEntry(entryIndex, rowTime, &w.buffer))
+			index += appendShortIntegers(rows[index:], w.numbers[index:], field)
 		}
-		if fields = fields[1:]; field.entries != nil {
-			field.entries[entryIndex].setText(dst[start:])
+		if index < len(rows) {
+			w.appendValue(rows[index], field, ranks[index])
 		}
 	}
 }
 
-// appendShortFields appends the leading fields that need no call, and returns the rest.
-func appendShortFields(dst []byte, fields []JSONField, rank uint32) ([]byte, []JSONField) {
-	length := len(dst)
-	for ; len(fields) > 0 && fields[0].isShort && length+fieldMargin <= cap(dst); fields = fields[1:] {
-		field, output := &fields[0], dst[length:length+fieldMargin:length+fieldMargin]
-		c, prefixLength := field.column, field.shortPrefix.putText((*shortText)(output))
-		var size int
-		if value := (*shortText)(output[prefixLength:]); c.IsDictionary {
-			size = field.entries[c.getCode(field.start+rank)].putText(value)
-		} else if number := c.numbers.getNumber(field.start + rank); number < 1e8 {
-			size = putDigits((*[maxNumberDigits]byte)(value[:]), spreadDecimal(number))
-		}
-		if size == 0 {
-			break
-		}
-		length += prefixLength + size
+// appendValue is AppendField for one row and any value.
+func (w *JSONWriter) appendValue(target *JSONRow, field *JSONField, rank uint32) {
+	text := slices.Grow(target.Text, len(field.prefix)+fieldMargin)
+	if len(field.prefix) < shortTextSize {
+		text = text[:len(text)+field.shortPrefix.putText((*shortText)(text[len(text):cap(text)]))]
+	} else {
+		text = append(text, field.prefix...)
 	}
-	return dst[:length], fields
+	c, entryIndex, start := field.column, field.column.GetEntryIndex(field.start+rank), len(text)
+	if c.representation == entriesTemplated {
+		text = row.FinishStringJSON(c.templates.appendEntry(append(text, '"'), entryIndex), start+1)
+	} else {
+		text = row.AppendValueJSON(text, c.GetEntry(entryIndex, target.Time, &w.buffer))
+	}
+	if target.Text = text; field.entries != nil {
+		field.entries[entryIndex].setText(text[start:])
+	}
+}
+
+// appendShortEntries is AppendField for the leading rows that have spare capacity and the code of a memoized entry.
+// It returns their count.
+func appendShortEntries(rows []*JSONRow, codes []uint64, field *JSONField) int {
+	for index, code := range codes[:len(rows)] {
+		target := rows[index]
+		length := len(target.Text)
+		if code >= uint64(len(field.entries)) || field.entries[code].getLength() == 0 || length+fieldMargin > cap(target.Text) {
+			return index
+		}
+		entry, output := &field.entries[code], target.Text[length:length+fieldMargin:length+fieldMargin]
+		prefixLength := field.shortPrefix.putText((*shortText)(output))
+		size := prefixLength + entry.putText((*shortText)(output[prefixLength:]))
+		target.Text = target.Text[:length+size]
+	}
+	return len(rows)
+}
+
+// appendShortIntegers is like appendShortEntries, for numbers of up to 16 digits.
+func appendShortIntegers(rows []*JSONRow, numbers []uint64, field *JSONField) int {
+	for index, number := range numbers[:len(rows)] {
+		target := rows[index]
+		length := len(target.Text)
+		if number >= 1e16 || length+fieldMargin > cap(target.Text) {
+			return index
+		}
+		output := target.Text[length : length+fieldMargin : length+fieldMargin]
+		size := field.shortPrefix.putText((*shortText)(output))
+		if digits := (*[maxNumberDigits]byte)(output[size:]); number < 1e8 {
+			size += putDigits(digits, spreadDecimal(number))
+		} else {
+			highSize := putDigits(digits, spreadDecimal(number/1e8))
+			binary.LittleEndian.PutUint64(digits[highSize:], spreadDecimal(number%1e8)+lowBits*'0')
+			size += highSize + 8
+		}
+		target.Text = target.Text[:length+size]
+	}
+	return len(rows)
 }

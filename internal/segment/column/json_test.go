@@ -11,7 +11,7 @@ import (
 )
 
 func TestJSONWriterMatchesValueJSON(t *testing.T) {
-	encoder, edges := Encoder{Pacer: new(pacing.Pacer)}, []int64{0, 9, 99_999_999, 1e8, 1e16, -1, math.MinInt64, math.MaxInt64}
+	encoder, edges := Encoder{Pacer: new(pacing.Pacer)}, []int64{0, 9, 99_999_999, 1e8, 1e16 - 1, 1e16, -1, math.MinInt64, math.MaxInt64}
 	for _, test := range []struct {
 		kind     row.Kind
 		getValue func(index int) []byte
@@ -32,12 +32,19 @@ func TestJSONWriterMatchesValueJSON(t *testing.T) {
 		}
 		var writer JSONWriter
 		c, longPrefix := encoder.BuildColumn(test.kind, buffer, spans, nil), strings.Repeat("p", shortTextSize)
-		fields := []JSONField{writer.NewField(longPrefix[1:], c, 0), writer.NewField(longPrefix, c, 1)}
+		var rows []*JSONRow
+		var ranks []uint32
 		for index := range len(spans) - 1 {
+			rows, ranks = append(rows, &JSONRow{Text: make([]byte, 0, index)}), append(ranks, uint32(index))
+		}
+		for _, field := range []JSONField{writer.NewField(longPrefix[1:], c, 0), writer.NewField(longPrefix, c, 1)} {
+			writer.AppendField(rows, ranks, &field)
+		}
+		for index, actual := range rows {
 			expected := row.AppendValueJSON([]byte(longPrefix[1:]), row.Value{Kind: test.kind, Data: test.getValue(index)})
 			expected = row.AppendValueJSON(append(expected, longPrefix...), row.Value{Kind: test.kind, Data: test.getValue(index + 1)})
-			if actual := writer.AppendRow(make([]byte, 0, index), fields, uint32(index), 0); string(actual) != string(expected) {
-				t.Fatalf("row %d is %s, expected %s", index, actual, expected)
+			if string(actual.Text) != string(expected) {
+				t.Fatalf("row %d is %s, expected %s", index, actual.Text, expected)
 			}
 		}
 	}

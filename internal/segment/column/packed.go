@@ -27,17 +27,22 @@ type packedGroup struct {
 // bitString holds bits from the least significant of each byte, and then bitMargin spare bytes.
 type bitString []byte
 
-const bitMargin = 9
+const (
+	bitMargin     = 9
+	minLoadedBits = 57
+)
 
 // getBits returns the width bits at position. width is at most 64.
 func (s bitString) getBits(position, width uint32) uint64 {
-	stored := s[position/8:][:bitMargin:bitMargin]
+	offset := int(position / 8)
+	stored := s[offset : offset+bitMargin : offset+bitMargin]
 	return (binary.LittleEndian.Uint64(stored)>>(position%8) | uint64(stored[8])<<1<<(63-position%8)) & (1<<width - 1)
 }
 
-// loadBits returns at least 56 bits from position on.
+// loadBits returns at least minLoadedBits bits from position on. With an int offset, it needs only one bounds check.
 func (s bitString) loadBits(position uint32) uint64 {
-	return binary.LittleEndian.Uint64(s[position/8:position/8+8:position/8+8]) >> (position % 8)
+	offset := int(position / 8)
+	return binary.LittleEndian.Uint64(s[offset:offset+8:offset+8]) >> (position % 8)
 }
 
 // packBits replaces the content of buffer with each of numbers in as many bits as its element of widths.
@@ -74,6 +79,19 @@ func (d *Decoder) readBitString(buffer bitString, bitCount uint64) bitString {
 func (p *packedStream) getNumber(index uint32) uint64 {
 	group := &p.groups[index/groupSize]
 	return group.base + p.divisor*p.bits.getBits(group.start+index%groupSize*group.width, group.width)
+}
+
+// gatherNumbers sets each of numbers to the number whose index is start plus the same element of offsets.
+func (p *packedStream) gatherNumbers(numbers []uint64, start uint32, offsets []uint32) {
+	groups, stored, divisor := p.groups, p.bits, p.divisor
+	for index, offset := range offsets[:len(numbers)] {
+		group := &groups[(start+offset)/groupSize]
+		if position := group.start + (start+offset)%groupSize*group.width; group.width <= minLoadedBits {
+			numbers[index] = group.base + divisor*(stored.loadBits(position)&(1<<(group.width%64)-1))
+		} else {
+			numbers[index] = group.base + divisor*stored.getBits(position, group.width)
+		}
+	}
 }
 
 func (p *packedStream) getMemorySize() int { return 16*cap(p.groups) + cap(p.bits) }

@@ -153,11 +153,12 @@ func FuzzTemplates(f *testing.F) {
 // readEveryWay reads each value of a decoded column through every path that does not check it again.
 func readEveryWay(t *testing.T, c *Column, valueCount int) {
 	var writer JSONWriter
-	fields := []JSONField{writer.NewField("", c, 0)}
+	field := writer.NewField("", c, 0)
 	for valueIndex := range uint32(valueCount) {
 		expected := row.AppendValueJSON(nil, c.GetEntry(c.GetEntryIndex(valueIndex), 0, new([]byte)))
-		if actual := writer.AppendRow(nil, fields, valueIndex, 0); !bytes.Equal(actual, expected) {
-			t.Fatalf("value %d has the JSON %s, expected %s", valueIndex, actual, expected)
+		actual := JSONRow{Text: make([]byte, 0, fieldMargin)}
+		if writer.AppendField([]*JSONRow{&actual}, []uint32{valueIndex}, &field); !bytes.Equal(actual.Text, expected) {
+			t.Fatalf("value %d has the JSON %s, expected %s", valueIndex, actual.Text, expected)
 		}
 	}
 	if c.Kind == row.KindString {
