@@ -59,6 +59,20 @@ func (p *Predicate) GetRequiredTokens(kind row.Kind) (tokens []uint64, canMatch 
 	return p.getScalarTokens(row.KindString)
 }
 
+// GetRequiredID returns the only row.KindID value that matches, or nil if there is no such single value.
+func (p *Predicate) GetRequiredID() []byte {
+	if e, ok := p.condition.(*equality); ok && e.isID {
+		return e.id
+	}
+	return nil
+}
+
+// IsSearch reports whether the predicate looks inside the text of a value, which costs more than the other forms.
+func (p *Predicate) IsSearch() bool {
+	_, ok := p.condition.(*search)
+	return ok
+}
+
 func isText(kind row.Kind) bool { return kind == row.KindString || kind == row.KindBytes }
 
 func isNumber(kind row.Kind) bool {

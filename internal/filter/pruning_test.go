@@ -33,6 +33,9 @@ func checkPruning(t *testing.T, query string, predicate *Predicate, value row.Va
 	if value.Kind == row.KindString && !bytes.Contains(value.Data, predicate.GetRequiredLiteral()) {
 		t.Fatalf("query %s matches %s, which lacks the literal %q", query, text, predicate.GetRequiredLiteral())
 	}
+	if id := predicate.GetRequiredID(); id != nil && value.Kind == row.KindID && !bytes.Equal(value.Data, id) {
+		t.Fatalf("query %s matches %s, expected only the ID %x", query, text, id)
+	}
 	if isNumber(value.Kind) {
 		if number, _ := strconv.ParseFloat(string(row.AppendValueText(nil, value)), 64); !predicate.MayMatchNumbers(number, number) {
 			t.Fatalf("query %s matches %s, but its bounds exclude it", query, text)

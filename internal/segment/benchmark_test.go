@@ -152,15 +152,15 @@ func benchmarkPage(b *testing.B, name string, parts []testPart, request ScanRequ
 	}
 }
 
-func findTraceID(b *testing.B, batches []testBatch) string {
-	for _, r := range buildModel(b, batches[len(batches)/2:][:20]) {
+func findTraceID(t testing.TB, batches []testBatch) string {
+	for _, r := range buildModel(t, batches[len(batches)/2:][:min(20, len(batches)/2)]) {
 		for f := range r.Own.Fields() {
 			if string(f.Name) == "trace_id" {
 				return hex.EncodeToString(f.Value.Data)
 			}
 		}
 	}
-	b.Fatal("no row has a trace ID")
+	t.Fatal("no row has a trace ID")
 	return ""
 }
 

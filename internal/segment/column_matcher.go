@@ -8,8 +8,12 @@ import (
 	"github.com/tovana/tollway/internal/segment/column"
 )
 
-// bulkRatio is how many entries or values a pass over a whole column covers in the time that it takes to test one row.
-const bulkRatio = 4
+// In the time that it takes to test one row, a pass over a whole column covers bulkRatio entries or values, and a search
+// of its bytes searchRatio entries.
+const (
+	bulkRatio   = 4
+	searchRatio = 16
+)
 
 // unknownVerdicts and falseVerdicts are constant.
 var unknownVerdicts, falseVerdicts = make([]verdict, maxBlockRows), slices.Repeat([]verdict{verdictFalse}, maxBlockRows)
@@ -20,6 +24,8 @@ type columnMatcher struct {
 	// canMatch is false if no value can match. values and verdicts are set if the kind can.
 	canMatch, isSearched bool
 	values               *column.Column
+	// literal and fragment are the arguments of FindCandidates, if the predicate has them for the column's kind.
+	literal, fragment []byte
 	// verdicts is indexed by entry. valueVerdicts is indexed by value, and is empty until it is worth computing.
 	verdicts, valueVerdicts []verdict
 }
@@ -45,6 +51,13 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 			continue
 		}
 		c := columnMatcher{columnIndex: columnIndex}
+		switch f.kind {
+		case row.KindString:
+			c.literal, c.fragment = m.GetRequiredLiteral(), m.GetRequiredFragment()
+		case row.KindID:
+			c.literal, c.fragment = m.GetRequiredID(), m.GetRequiredID()
+		default:
+		}
 		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
 			if c.values, err = reader.loadScannedColumn(columnIndex); err != nil {
 				return err
@@ -99,15 +112,14 @@ func (m *predicateMatcher) bindShape(shapeIndex uint16) {
 // column can still match.
 func (m *predicateMatcher) prepareColumns(reader *partReader, rowCount int) (canMatch bool) {
 	m.rowCount += rowCount
-	literal, fragment := m.GetRequiredLiteral(), m.GetRequiredFragment()
 	for index := range m.columns {
 		c := &m.columns[index]
-		if c.canMatch && !c.isSearched && len(fragment) > 0 && c.values.Kind == row.KindString && bulkRatio*m.rowCount >= c.values.GetSearchCost() {
+		if c.canMatch && !c.isSearched && len(c.fragment) > 0 && searchRatio*m.rowCount >= c.values.GetSearchCost() {
 			c.isSearched, c.canMatch = true, false
 			for rest := c.verdicts; len(rest) > 0; {
 				rest = rest[copy(rest, falseVerdicts):]
 			}
-			c.values.FindCandidates(literal, fragment, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
+			c.values.FindCandidates(c.literal, c.fragment, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
 			reader.pacer.AddWork(c.values.GetMemorySize() / 8)
 		}
 		if valueCount := int(m.block.columns[c.columnIndex].valueCount); c.canMatch && len(c.valueVerdicts) == 0 && bulkRatio*m.rowCount >= valueCount {

@@ -9,7 +9,7 @@ import (
 // evaluator applies an expression to the blocks of one partReader, with the result of Expression.MatchesRow.
 type evaluator struct {
 	expression *filter.Expression
-	// operands and matcher are created on first use.
+	// operands and matcher are created on first use. The cheapest operand is first.
 	operands []evaluator
 	matcher  *predicateMatcher
 }
@@ -31,6 +31,9 @@ func (e *evaluator) selectRows(reader *partReader, rows []uint16, expected bool)
 		for index, operand := range e.expression.Operands {
 			e.operands[index].expression = operand
 		}
+		slices.SortStableFunc(e.operands, func(left, right evaluator) int {
+			return countSearches(left.expression) - countSearches(right.expression)
+		})
 	}
 	if e.expression.Operator == filter.OperatorNot {
 		return e.operands[0].selectRows(reader, rows, !expected)
@@ -58,6 +61,17 @@ func (e *evaluator) selectRows(reader *partReader, rows []uint16, expected bool)
 		}
 	}
 	return complement, nil
+}
+
+// countSearches estimates the cost of expression per row.
+func countSearches(expression *filter.Expression) (count int) {
+	if expression.Predicate != nil && expression.Predicate.IsSearch() {
+		return 1
+	}
+	for _, operand := range expression.Operands {
+		count += countSearches(operand)
+	}
+	return count
 }
 
 // keepRows keeps, in place, the row indexes for which isKept is true. Once inlined it has no branch on the result,

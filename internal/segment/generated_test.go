@@ -13,9 +13,10 @@ import (
 func TestTemplatedScanMatchesModel(t *testing.T) {
 	batches, _ := generateWorkload(t, workload.MixReference, 12_000)
 	model, parts := buildModel(t, batches), buildParts(t, batches, benchmarkOptions)
+	traceID := findTraceID(t, batches)
 	for _, query := range []string{
 		"deadlock", "DEADLOCK", "NOT timeout severity=ERROR", "timeout OR deadlock", `"imeou"`, `"0x"`, `"00"`, `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`,
-		`body=~"[0-9]+ of [0-9]+"`, "severity=ERROR", "severity=WARN",
+		`body=~"[0-9]+ of [0-9]+"`, "severity=ERROR", "severity=WARN", "trace_id=" + traceID, "NOT trace_id=" + traceID, "trace_id=" + traceID[8:],
 	} {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()

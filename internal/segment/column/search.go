@@ -20,8 +20,8 @@ func (c *Column) GetSearchCost() int {
 	return c.EntryCount
 }
 
-// FindCandidates calls visit, in ascending order, for at least each entry of a KindString column that contains literal,
-// and fragment if ASCII case is ignored. fragment is not empty, and is literal unless it is longer.
+// FindCandidates calls visit, in ascending order, for at least each entry of a KindString or KindID column that
+// contains literal, and fragment if ASCII case is ignored. fragment is not empty, and is literal unless it is longer.
 func (c *Column) FindCandidates(literal, fragment []byte, visit func(entryIndex uint32)) {
 	switch {
 	case c.representation == entriesTemplated:
