@@ -16,24 +16,25 @@ const minCachingRows = 256
 const maxPendingRows = 128
 
 // FetchJSON is Fetch, except that it appends each row to *dst as row.AppendJSON does, and then calls visit, which may
-// replace *dst. It writes the values of a part straight from their columns. yield is optional.
+// replace *dst. It writes the values of a part straight from their columns. An error can precede the rows of earlier
+// keys. yield is optional.
 func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
 	r := rendererPool.Get().(*renderer)
 	defer r.release()
-	pacer := &pacing.Pacer{Yield: yield}
-	r.output = jsonOutput{group, dst, pacer, visit}
-	find := source.newRowFinder(pacer)
+	r.output = jsonOutput{group, dst, &pacing.Pacer{Yield: yield}, visit}
+	find := source.newRowFinder(r.output.pacer)
+	if _, isPart := source.(*Part); isPart {
+		return r.writeBlockRows(find, keys)
+	}
+	return writeJournalRows(find, keys, &r.encoder, &r.output)
+}
+
+// writeBlockRows is FetchJSON for a part.
+func (r *renderer) writeBlockRows(find rowFinder, keys []row.Key) error {
 	for index := range keys {
 		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
 			return err
-		}
-		if reader.journal != nil {
-			own, err := reader.readRecord(rowIndex, nil)
-			if err != nil || !r.output.emitRow(r.encoder.AppendOwn(r.encoder.AppendHead(*dst, group, &keys[index], reader.getShared(rowIndex)), own)) {
-				return err
-			}
-			continue
 		}
 		if (reader.block != r.block || r.pendingCount == maxPendingRows) && !r.flushRows() {
 			return nil
