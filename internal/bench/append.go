@@ -26,7 +26,7 @@ func (r *runner) runAppend(ctx context.Context, class Class, request workload.Re
 	random, encoding := r.newRandom(streamAppend, uint64(request.Number)), r.options.Encoding
 	body, _ := requestBodyPool.Get().(*[]byte)
 	*body = r.encodeRequest((*body)[:0], &request)
-	appendCall := call{path: encoding.GetPath(request.Signal), contentType: encoding.GetContentType(), body: *body}
+	appendCall := call{path: encoding.GetPath(request.Signal), contentType: encoding.GetContentType(), body: *body, isCompressed: r.options.Zstd}
 	// The API defines Idempotency-Key for HTTP only.
 	isKeyed := random.Float64() < r.options.KeyedShare && encoding != workload.EncodingGRPC
 	if isKeyed {
@@ -100,11 +100,23 @@ func (r *runner) runBackfill(ctx context.Context) {
 
 func (r *runner) encodeRequest(dst []byte, request *workload.Request) []byte {
 	if r.options.Encoding != workload.EncodingGRPC {
-		return r.generator.AppendBody(dst, request, r.options.Encoding)
+		return r.appendBody(dst, request)
 	}
-	dst = r.generator.AppendBody(append(dst, make([]byte, grpcFrameSize)...), request, r.options.Encoding)
+	if dst = r.appendBody(append(dst, make([]byte, grpcFrameSize)...), request); r.options.Zstd {
+		dst[0] = 1
+	}
 	binary.BigEndian.PutUint32(dst[1:], uint32(len(dst)-grpcFrameSize))
 	return dst
+}
+
+func (r *runner) appendBody(dst []byte, request *workload.Request) []byte {
+	if !r.options.Zstd {
+		return r.generator.AppendBody(dst, request, r.options.Encoding)
+	}
+	plain, _ := requestBodyPool.Get().(*[]byte)
+	defer requestBodyPool.Put(plain)
+	*plain = r.generator.AppendBody((*plain)[:0], request, r.options.Encoding)
+	return getZstdEncoder().EncodeAll(*plain, dst)
 }
 
 // newIdempotencyKey returns a UUIDv7 whose random bits follow from the seed.

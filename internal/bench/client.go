@@ -111,6 +111,8 @@ func (c *client) drawRetryNode(random *rand.Rand, failed int) int {
 
 // call is an HTTP request: a POST, or a GET if body is nil.
 type call struct {
+	// isCompressed is set if body is compressed with zstd.
+	isCompressed      bool
 	endpoint          *endpoint
 	path, contentType string
 	headers           map[string]string
@@ -187,6 +189,14 @@ func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *
 	if isGRPC {
 		request.Header.Set("Te", "trailers")
 	}
+	switch {
+	case call.isCompressed && isGRPC:
+		request.Header.Set("Grpc-Encoding", "zstd")
+	case call.isCompressed:
+		request.Header.Set("Content-Encoding", "zstd")
+	case c.options.Zstd:
+		request.Header.Set("Accept-Encoding", "zstd")
+	}
 	response, err := call.endpoint.transport.RoundTrip(request)
 	if err != nil {
 		return 0, err
@@ -202,6 +212,9 @@ func (c *client) performRoundTrip(ctx context.Context, call call, responseBody *
 	if isGRPC && response.StatusCode == http.StatusOK {
 		return translateGRPCResponse(response, responseBody), nil
 	}
+	if response.Header.Get("Content-Encoding") == "zstd" {
+		return response.StatusCode, decompressBuffer(responseBody)
+	}
 	return response.StatusCode, nil
 }
 
@@ -211,9 +224,9 @@ const grpcFrameSize = 5
 // translateGRPCResponse returns the equivalent HTTP status, and leaves the response message or the error text in body.
 func translateGRPCResponse(response *http.Response, body *bytes.Buffer) int {
 	getField := func(name string) string { return cmp.Or(response.Trailer.Get(name), response.Header.Get(name)) }
-	body.Next(grpcFrameSize)
+	isCompressed := bytes.HasPrefix(body.Next(grpcFrameSize), []byte{1})
 	code := getField("Grpc-Status")
-	if code == "0" {
+	if code == "0" && (!isCompressed || decompressBuffer(body) == nil) {
 		return http.StatusOK
 	}
 	fmt.Fprintf(body, "gRPC status %s: %s", code, getField("Grpc-Message"))

@@ -13,6 +13,7 @@ import (
 	"github.com/tovana/tollway/client"
 	"github.com/tovana/tollway/internal/bench"
 	"github.com/tovana/tollway/internal/fleet"
+	"github.com/tovana/tollway/internal/workload"
 )
 
 var shortDurations = []string{"--groups", "4", "--seal-interval", "1s", "--journal-retention", "0s", "--pin-timeout", "1s"}
@@ -56,6 +57,20 @@ func TestCheckerFindsNoViolationUnderLoad(t *testing.T) {
 	check(t, report.GetError())
 	if report.AcknowledgedRowCount == 0 || report.Audit.RowCount < report.AcknowledgedRowCount {
 		t.Errorf("audit read %d of %d acknowledged rows", report.Audit.RowCount, report.AcknowledgedRowCount)
+	}
+}
+
+func TestLoadIsCheckedWithZstd(t *testing.T) {
+	for _, encoding := range []workload.Encoding{workload.EncodingProtobuf, workload.EncodingGRPC} {
+		cluster, _ := startCluster(t, 1, shortDurations...)
+		options := bench.NewOptions(cluster.HTTPAddresses()...)
+		options.GroupCount, options.Duration, options.QueriesPerSecond = 4, time.Second, new(0.0)
+		options.Zstd, options.Encoding, options.GRPCAddresses = true, encoding, []string{cluster.Nodes[0].GRPC}
+		report, err := bench.Measure(t.Context(), options)
+		check(t, err)
+		if check(t, report.GetError()); report.AcknowledgedRowCount == 0 || report.Audit.RowCount != report.AcknowledgedRowCount {
+			t.Errorf("%s: audit read %d of %d acknowledged rows", encoding, report.Audit.RowCount, report.AcknowledgedRowCount)
+		}
 	}
 }
 
