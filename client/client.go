@@ -20,6 +20,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
@@ -80,6 +82,8 @@ type Client struct {
 	maxAttempts    int
 	attemptTimeout time.Duration
 	addressIndex   atomic.Int64
+	// decoder is nil unless the client accepts compressed pages.
+	decoder *zstd.Decoder
 }
 
 // Option configures a Client.
@@ -107,6 +111,13 @@ func WithRootCAs(pool *x509.CertPool) Option {
 			transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: pool}, IdleConnTimeout: idleTimeout}
 			c.httpClient, c.defaultScheme = &http.Client{Transport: transport}, "https"
 		}
+	}
+}
+
+// WithCompression asks for pages in zstd. That saves time on a network slower than a few Gbit/s, and costs the node CPU.
+func WithCompression() Option {
+	return func(c *Client) {
+		c.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxPreallocatedSize)) // The options are valid.
 	}
 }
 
@@ -219,12 +230,18 @@ func (c *Client) sendOnce(ctx context.Context, address string, r request) ([]byt
 	if c.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	if c.decoder != nil {
+		httpRequest.Header.Set("Accept-Encoding", "zstd")
+	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := readBody(response)
+	if err == nil && c.decoder != nil && response.Header.Get("Content-Encoding") == "zstd" {
+		body, err = c.decoder.DecodeAll(body, nil)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the response of %s: %w", httpRequest.URL.Redacted(), err)
 	}

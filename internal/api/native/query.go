@@ -1,22 +1,13 @@
 package native
 
 import (
-	"bufio"
-	"encoding/json"
-	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/query"
 	"github.com/tovana/tollway/internal/row"
 )
-
-// chunkSize is the size of a page's writes. It fits the processor's cache, unlike a copy of the whole page.
-const chunkSize = 128 << 10
-
-var chunkWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkSize) }}
 
 type queryRequest struct {
 	selection
@@ -89,35 +80,7 @@ func (s *Server) handleQuery(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.writePage(w, page, time.Since(startedAt))
-}
-
-// writePage puts each row on a line of its own, so that a client can split the rows without parsing them.
-func (s *Server) writePage(w http.ResponseWriter, page *query.Page, duration time.Duration) error {
-	trailer, err := json.Marshal(newPageTrailer(page, duration))
-	if err != nil {
-		return err
-	}
-	const opening, separator, closing = `{"rows":[`, ",\n", "\n],"
-	size := len(opening) + len(closing) + len(trailer) - min(1, len(page.Rows))
-	for _, encoded := range page.Rows {
-		size += len(separator) + len(encoded)
-	}
-	defer page.Release()
-	defer s.responses.reserve(w, int64(page.GetMemorySize()+chunkSize), s.MaxResponseBytes)()
-	writeHeader(w, http.StatusOK, size)
-	body := chunkWriters.Get().(*bufio.Writer)
-	defer chunkWriters.Put(body)
-	body.Reset(w)
-	defer body.Reset(nil)
-	_, _ = body.WriteString(opening) // A failed write means that the client has disconnected.
-	for index, encoded := range page.Rows {
-		_, _ = body.WriteString(separator[max(0, 1-index):]) // The first row has no comma.
-		_, _ = body.Write(encoded)
-	}
-	_, _ = fmt.Fprintf(body, "%s%s\n", closing, trailer[1:])
-	_ = body.Flush()
-	return nil
+	return s.writePage(w, r, page, time.Since(startedAt))
 }
 
 func newPageTrailer(page *query.Page, duration time.Duration) *pageTrailer {

@@ -40,5 +40,5 @@ func (s *Server) handleTail(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.writePage(w, page, time.Since(startedAt))
+	return s.writePage(w, r, page, time.Since(startedAt))
 }

@@ -1,0 +1,138 @@
+package native
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tovana/tollway/internal/bufferpool"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+const (
+	// chunkSize is the size of a page's writes. It fits the processor's cache, unlike a copy of the whole page.
+	chunkSize = 128 << 10
+	// minCompressedSize is the size below which a page fits in a few packets.
+	minCompressedSize = 4 << 10
+	// expectedRatio sizes the buffer of a compressed page.
+	expectedRatio = 6
+
+	pageOpening, rowSeparator, rowsClosing = `{"rows":[`, ",\n", "\n],"
+)
+
+var (
+	chunkWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkSize) }}
+	zstdEncoders = sync.Pool{New: func() any {
+		// The options are valid constants. With a concurrency of 1, the encoder starts no goroutine.
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*chunkSize))
+		return encoder
+	}}
+)
+
+// pageBody is a page's rows and its trailer, a JSON object with the other fields.
+type pageBody struct {
+	rows    [][]byte
+	trailer []byte
+}
+
+func (b pageBody) getSize() int {
+	size := len(pageOpening) + len(rowsClosing) + len(b.trailer) - min(1, len(b.rows))
+	for _, encoded := range b.rows {
+		size += len(rowSeparator) + len(encoded)
+	}
+	return size
+}
+
+// writeTo puts each row on a line of its own, so that a client can split the rows without parsing them. A failed
+// write means that the client has disconnected.
+func (b pageBody) writeTo(w io.Writer) {
+	separator := []byte(rowSeparator)
+	_, _ = io.WriteString(w, pageOpening)
+	for index, encoded := range b.rows {
+		_, _ = w.Write(separator[max(0, 1-index):]) // The first row has no comma.
+		_, _ = w.Write(encoded)
+	}
+	_, _ = io.WriteString(w, rowsClosing+string(b.trailer[1:])+"\n")
+}
+
+func (s *Server) writePage(w http.ResponseWriter, r *http.Request, page *query.Page, duration time.Duration) error {
+	defer page.Release()
+	trailer, err := json.Marshal(newPageTrailer(page, duration))
+	if err != nil {
+		return err
+	}
+	body := pageBody{page.Rows, trailer}
+	size := body.getSize()
+	w.Header().Set("Vary", "Accept-Encoding")
+	if size >= minCompressedSize && acceptsZstd(r.Header) {
+		compressed, err := compressPage(r.Context(), s.Engine.Pool, body, size)
+		if err != nil {
+			return err
+		}
+		defer bufferpool.Put(compressed)
+		page.Release()
+		defer s.responses.reserve(w, int64(cap(compressed)), s.MaxResponseBytes)()
+		w.Header().Set("Content-Encoding", "zstd")
+		writeBody(w, http.StatusOK, compressed)
+		return nil
+	}
+	defer s.responses.reserve(w, int64(page.GetMemorySize()+chunkSize), s.MaxResponseBytes)()
+	writeHeader(w, http.StatusOK, size)
+	chunks := chunkWriters.Get().(*bufio.Writer)
+	defer chunkWriters.Put(chunks)
+	chunks.Reset(w)
+	defer chunks.Reset(nil)
+	body.writeTo(chunks)
+	_ = chunks.Flush()
+	return nil
+}
+
+// acceptsZstd reports whether Accept-Encoding names zstd, with a weight other than 0.
+func acceptsZstd(header http.Header) bool {
+	for element := range strings.SplitSeq(strings.ToLower(strings.Join(header.Values("Accept-Encoding"), ",")), ",") {
+		if name, parameter, _ := strings.Cut(element, ";"); strings.TrimSpace(name) == "zstd" {
+			weight, err := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(parameter), "q="), 64)
+			return err != nil || weight > 0
+		}
+	}
+	return false
+}
+
+// compressPage returns body as one zstd frame in a pooled buffer. It holds a slot of pool, so that appends do not wait
+// for it.
+func compressPage(ctx context.Context, pool *schedule.Pool, body pageBody, size int) ([]byte, error) {
+	task, err := pool.Start(ctx, schedule.Continuation)
+	if err != nil {
+		return nil, err
+	}
+	defer task.Finish()
+	encoder := zstdEncoders.Get().(*zstd.Encoder)
+	defer zstdEncoders.Put(encoder)
+	output := &blockCollector{bufferpool.Get(size / expectedRatio)[:0], task}
+	encoder.ResetContentSize(output, int64(size))
+	defer encoder.Reset(nil)
+	body.writeTo(encoder)
+	err = encoder.Close()
+	return output.data, err
+}
+
+// blockCollector receives an encoder's output, and yields after each block.
+type blockCollector struct {
+	data []byte
+	task *schedule.Task
+}
+
+func (c *blockCollector) Write(block []byte) (int, error) {
+	c.data = append(bufferpool.Grow(c.data, len(block)), block...)
+	c.task.Yield()
+	return len(block), nil
+}

@@ -1,0 +1,58 @@
+package native
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/tovana/tollway/client"
+	"github.com/tovana/tollway/internal/query"
+	"github.com/tovana/tollway/internal/schedule"
+)
+
+func TestAcceptEncodingSelectsZstd(t *testing.T) {
+	for value, expected := range map[string]bool{
+		"zstd": true, "gzip, deflate, br, zstd": true, "gzip;q=1.0,ZSTD ; Q=0.5": true,
+		"": false, "gzip": false, "*": false, "zstd;q=0": false, "gzip, zstd; q=0.000": false, "xzstd": false,
+	} {
+		if actual := acceptsZstd(http.Header{"Accept-Encoding": {value}}); actual != expected {
+			t.Errorf("acceptsZstd(%q) is %t, expected %t", value, actual, expected)
+		}
+	}
+}
+
+func TestClientReadsPlainAndCompressedPages(t *testing.T) {
+	api := &Server{Engine: &query.Engine{Config: query.Config{Pool: schedule.NewPool(1)}}, MaxResponseBytes: 1 << 30}
+	for _, test := range []struct {
+		rowCount         int
+		options          []client.Option
+		expectedEncoding string
+	}{{0, nil, ""}, {20_000, nil, ""}, {1, []client.Option{client.WithCompression()}, ""}, {20_000, []client.Option{client.WithCompression()}, "zstd"}} {
+		var rows [][]byte
+		for number := range test.rowCount {
+			rows = append(rows, fmt.Appendf(nil, `{"body":"gateway unreachable","attributes":{"n":%d}}`, number))
+		}
+		encodings := make(chan string, 1)
+		server := httptest.NewServer(Handler(func(w http.ResponseWriter, r *http.Request) error {
+			defer func() { encodings <- w.Header().Get("Content-Encoding") }()
+			return api.writePage(w, r, &query.Page{Rows: rows, NextCursor: "next"}, 0)
+		}))
+		t.Cleanup(server.Close)
+		c, err := client.New([]string{server.URL}, append(test.options, client.WithMaxAttempts(1))...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		page, err := c.Query(t.Context(), client.Query{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		isEqual := slices.EqualFunc(page.Lines, rows, func(line json.RawMessage, expected []byte) bool { return string(line) == string(expected) })
+		if encoding := <-encodings; !isEqual || page.NextCursor != "next" || encoding != test.expectedEncoding {
+			t.Errorf("page of %d rows has %d lines (equal: %t), cursor %q and encoding %q, expected encoding %q",
+				test.rowCount, len(page.Lines), isEqual, page.NextCursor, encoding, test.expectedEncoding)
+		}
+	}
+}
