@@ -62,21 +62,18 @@ type tally struct {
 type tallyList []tally
 
 func (l tallyList) MarshalBinary() ([]byte, error) {
-	data, previousTime := appendUvarints(make([]byte, 0, 20*len(l)), uint64(len(l))), int64(0)
-	for _, entry := range l {
-		data = appendKey(data, row.Key{Time: entry.bucketStart, Node: entry.node, Sequence: entry.sequence}, previousTime)
-		data = appendUvarints(data, uint64(entry.position.Shard), uint64(entry.position.Offset), uint64(entry.valueIndex), uint64(entry.count))
-		previousTime = entry.bucketStart
-	}
-	return data, nil
+	return appendList(make([]byte, 0, 20*len(l)), l, func(dst []byte, entry *tally, baseTime int64) ([]byte, int64) {
+		dst = appendKey(dst, row.Key{Time: entry.bucketStart, Node: entry.node, Sequence: entry.sequence}, baseTime)
+		return appendUvarints(dst, uint64(entry.position.Shard), uint64(entry.position.Offset), uint64(entry.valueIndex), uint64(entry.count)), entry.bucketStart
+	}), nil
 }
 
-func (l *tallyList) UnmarshalBinary(data []byte) (err error) {
-	*l, err = readList(data, func(reader *row.Reader, key row.Key) tally {
-		identity := tallyKey{readPosition(reader), key.Time, int(reader.ReadUvarint())}
-		return tally{identity, key.Node, key.Sequence, int64(reader.ReadUvarint())}
+func (l *tallyList) UnmarshalBinary(data []byte) error {
+	return decodeAll(data, func(reader *row.Reader) {
+		*l = readList(reader, func(key row.Key) tally {
+			return tally{tallyKey{readPosition(reader), key.Time, readInt(reader)}, key.Node, key.Sequence, int64(reader.ReadUvarint())}
+		})
 	})
-	return err
 }
 
 func (r *replica) handleCount(ctx context.Context, request *countRequest) (*countResponse, error) {

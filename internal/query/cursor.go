@@ -106,7 +106,7 @@ func (c *cursor) encode(key []byte) string {
 	for _, time := range [...]int64{c.Query.Start, c.Query.End, c.OldestTime, c.Floor} {
 		data = binary.AppendVarint(data, time)
 	}
-	data = appendKey(appendKey(data, c.Remaining.Low, 0), c.Remaining.High, 0)
+	data = appendRange(data, c.Remaining)
 	data = appendGroups(appendGroups(data, c.Query.Groups), c.PartialGroups)
 	if data = appendSnapshot(data, &c.Snapshot); c.Snapshot.Base != nil {
 		data = appendSnapshot(data, c.Snapshot.Base)
@@ -154,7 +154,7 @@ func decodeCursor(encoded string, key []byte) (cursor, error) {
 			Descending: flags&descendingFlag != 0, AllowIncomplete: flags&allowIncompleteFlag != 0,
 		},
 		OldestTime: reader.ReadVarint(), Floor: reader.ReadVarint(), IsDense: flags&denseFlag != 0, IsLongScan: flags&longScanFlag != 0,
-		Remaining: row.Range{Low: readKey(reader, 0), High: readKey(reader, 0)},
+		Remaining: readRange(reader),
 	}
 	c.Query.Groups, c.PartialGroups, c.Snapshot = readGroups(reader), readGroups(reader), readSnapshot(reader)
 	if flags&baseFlag != 0 {

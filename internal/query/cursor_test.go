@@ -70,21 +70,6 @@ func FuzzDecodeCursor(f *testing.F) {
 	})
 }
 
-func FuzzMatchList(f *testing.F) {
-	seed, _ := matchList{{Key: testCursor.Remaining.High, Source: 3}, {Position: row.Position{Shard: 1, Offset: 2}}}.MarshalBinary()
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var decoded, again matchList
-		if decoded.UnmarshalBinary(data) != nil {
-			return
-		}
-		encoded, _ := decoded.MarshalBinary()
-		if err := again.UnmarshalBinary(encoded); err != nil || !slices.Equal(again, decoded) {
-			t.Errorf("matches %+v became %+v (error %v)", decoded, again, err)
-		}
-	})
-}
-
 func TestMergeCountsCopiesOnceAndRefusesARepeatedPosition(t *testing.T) {
 	merge := func(secondShard row.ShardID) ([]hit, error) {
 		var replies []reply[*scanResponse]

@@ -1,20 +1,11 @@
 package query
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/rpc"
-)
-
-// The encodings of the rows in a message.
-const (
-	plainRows = iota
-	compressedRows
 )
 
 // minCompressedBytes is the size below which rows fit in a few packets.
@@ -25,86 +16,70 @@ type rowList struct {
 	rows [][]byte
 	// buffers holds the pooled memory of rows. The receiver of the list owns it.
 	buffers [][]byte
-	// isCompressed selects the encoding between nodes.
+	// isCompressed asks moveTo for S2.
 	isCompressed bool
 }
 
-var errMalformedRows = errors.New("list of rows is malformed")
-
-// appendMessage appends a response that consists of the CBOR of fields, the length of each row, and the rows, after
-// their encoding. It releases the list's buffers.
-func (l *rowList) appendMessage(dst []byte, fields any) ([]byte, error) {
-	defer l.release()
-	encoded, err := rpc.Marshal(fields)
-	if err != nil {
-		return nil, err
-	}
-	dst = appendUvarints(row.AppendBytes(dst, encoded), uint64(len(l.rows)))
-	size := 0
+// moveTo ends a message with the length of each row, a flag, and the rows, as one S2 block if the flag is set. It
+// empties the list.
+func (l *rowList) moveTo(dst []byte) []byte {
+	defer func() { releaseBuffers(l.buffers); *l = rowList{} }()
+	dst, size := appendUvarints(dst, uint64(len(l.rows))), 0
 	for _, text := range l.rows {
 		dst, size = appendUvarints(dst, uint64(len(text))), size+len(text)
 	}
-	if !l.isCompressed || size < minCompressedBytes {
-		return l.appendRows(bufferpool.Grow(append(dst, plainRows), size)), nil
+	isCompressed := l.isCompressed && size >= minCompressedBytes
+	if dst = appendUvarints(dst, encodeBool(isCompressed)); !isCompressed {
+		return l.joinRows(bufferpool.Grow(dst, size))
 	}
-	joined := l.appendRows(bufferpool.Get(size)[:0])
+	joined := l.joinRows(bufferpool.Get(size)[:0])
 	defer bufferpool.Put(joined)
-	dst = bufferpool.Grow(append(dst, compressedRows), s2.MaxEncodedLen(size))
-	return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], joined))], nil
+	dst = bufferpool.Grow(dst, s2.MaxEncodedLen(size))
+	return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], joined))]
 }
 
-func (l *rowList) appendRows(dst []byte) []byte {
+func (l *rowList) joinRows(dst []byte) []byte {
 	for _, text := range l.rows {
 		dst = append(dst, text...)
 	}
 	return dst
 }
 
-func (l *rowList) release() {
-	releaseBuffers(l.buffers)
-	*l = rowList{}
+// readRows reads the result of moveTo. It takes ownership of message, which is the memory of reader.
+func readRows(reader *row.Reader, message []byte) rowList {
+	lengths, size := make([]uint32, readCount(reader)), 0
+	for index := range lengths {
+		lengths[index] = uint32(reader.ReadUvarint())
+		size += int(lengths[index])
+	}
+	isCompressed, buffer := readBool(reader), message
+	if size == 0 { // The message has only keys, and must not count as memory of the page.
+		bufferpool.Put(message)
+		return rowList{}
+	}
+	joined := reader.Rest
+	if reader.Rest = nil; isCompressed {
+		defer bufferpool.Put(message)
+		if decodedSize, _ := s2.DecodedLen(joined); decodedSize != size || size > rpc.MaxMessageSize {
+			reader.Failed = true
+			return rowList{}
+		}
+		joined, _ = s2.Decode(bufferpool.Get(size), joined) // After an error it is empty.
+		buffer = joined
+	}
+	if len(joined) != size {
+		reader.Failed = true
+		return rowList{}
+	}
+	list := rowList{rows: make([][]byte, len(lengths)), buffers: [][]byte{buffer}}
+	for index, length := range lengths {
+		list.rows[index], joined = joined[:length:length], joined[length:]
+	}
+	return list
 }
 
 func releaseBuffers(buffers [][]byte) {
 	for _, buffer := range buffers {
 		bufferpool.Put(buffer)
 	}
-}
-
-// readMessage decodes the result of appendMessage. It takes ownership of data.
-func (l *rowList) readMessage(data []byte, fields any) error {
-	reader := &row.Reader{Rest: data}
-	if err := rpc.Unmarshal(reader.ReadBytes(), fields); err != nil {
-		return err
-	}
-	count := reader.ReadUvarint()
-	if count > uint64(len(data)) {
-		return errMalformedRows
-	}
-	lengths, size := make([]uint32, count), 0
-	for index := range lengths {
-		lengths[index] = uint32(reader.ReadUvarint())
-		size += int(lengths[index])
-	}
-	encoding := reader.ReadUvarint()
-	joined := reader.Rest
-	if encoding == compressedRows {
-		defer bufferpool.Put(data)
-		decodedSize, err := s2.DecodedLen(joined)
-		if err != nil || decodedSize > rpc.MaxMessageSize {
-			return errMalformedRows
-		}
-		if joined, err = s2.Decode(bufferpool.Get(decodedSize), joined); err != nil {
-			return fmt.Errorf("decompress %d bytes of rows: %w", decodedSize, err)
-		}
-		data = joined
-	}
-	if reader.Failed || len(joined) != size {
-		return errMalformedRows
-	}
-	l.rows, l.buffers = make([][]byte, count), [][]byte{data}
-	for index, length := range lengths {
-		l.rows[index], joined = joined[:length:length], joined[length:]
-	}
-	return nil
 }
