@@ -63,6 +63,8 @@ type Environment struct {
 	CoreCount int
 	// CheckSaturation, unless nil, reports whether the machine, with all its processes, has no idle core.
 	CheckSaturation func() bool
+	// MarkBusy, unless nil, is called while scans and builds compute for long.
+	MarkBusy func()
 }
 
 func (c *Config) validate() error {

@@ -43,6 +43,7 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	}
 	defer func() { err = errors.Join(err, shards.Close()) }()
 	pool := schedule.NewPool(n.CoreCount)
+	pool.OnBusy = n.MarkBusy
 	files, err := store.Open(store.Config{
 		FS: n.FS, Endpoint: n.endpoint, Catalog: n.member, Self: self, Journals: shards, Pool: pool,
 		Cache: segment.NewCache(n.getMemoryShare(blockCacheShare)), Logger: logger, Registerer: n.registry,

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tovana/tollway/internal/rpc"
+	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/security"
 	"github.com/tovana/tollway/internal/vfs"
 )
@@ -46,7 +47,7 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 	}
 	// Scans and builds use at most CoreCount processors. Pages are merged and sent outside that bound, so one
 	// extra processor would often be too busy to poll the network for appends.
-	runtime.GOMAXPROCS(environment.CoreCount + 2)
+	environment.MarkBusy = schedule.AdjustProcessors(ctx, environment.CoreCount+2)
 	// The runtime's limit is soft, and omits the mapped executable.
 	debug.SetMemoryLimit(config.MemoryBytes - config.MemoryBytes/16)
 	for _, option := range options {
