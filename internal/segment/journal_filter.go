@@ -69,7 +69,7 @@ func (f *zoneFilter) findZones(predicate *filter.Predicate) (found zoneMask) {
 	return found
 }
 
-func (r *journalRun) getFilters() []*zoneFilter {
+func (r *journalRun) getFilters() []zoneFilter {
 	if filters := r.filters.Load(); filters != nil {
 		return *filters
 	}
@@ -77,9 +77,10 @@ func (r *journalRun) getFilters() []*zoneFilter {
 }
 
 func (r *journalRun) getFilter(field filter.Field) *zoneFilter {
-	for _, f := range r.getFilters() {
-		if f.field == field {
-			return f
+	filters := r.getFilters()
+	for index := range filters {
+		if filters[index].field == field {
+			return &filters[index]
 		}
 	}
 	return nil
@@ -109,7 +110,7 @@ func (l *journalLoader) loadFilter(run *journalRun, field filter.Field) (*zoneFi
 	run.filterMutex.Lock()
 	defer run.filterMutex.Unlock()
 	if run.getFilter(field) == nil {
-		run.filters.Store(new(append(slices.Clip(run.getFilters()), built)))
+		run.filters.Store(new(append(slices.Clip(run.getFilters()), *built)))
 	}
 	return built, nil
 }

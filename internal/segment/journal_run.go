@@ -50,7 +50,7 @@ type journalRun struct {
 	order                          cacheSlot[runOrder]
 	wasSorted                      atomic.Bool
 	// filters is replaced as a whole, under filterMutex.
-	filters     atomic.Pointer[[]*zoneFilter]
+	filters     atomic.Pointer[[]zoneFilter]
 	filterMutex sync.Mutex
 	// late is set on the first run of a section, once all are warm.
 	late atomic.Pointer[lateRun]
