@@ -46,6 +46,18 @@ func (p *Predicate) GetRequiredFragment() []byte {
 	return p.GetRequiredLiteral()
 }
 
+// GetInfixTest returns nil, or a test that is true for text only if every row.KindString value matches that contains
+// text without splitting a word or a character. A regex has none, because it can have anchors.
+func (p *Predicate) GetInfixTest() func(text []byte) bool {
+	if s, ok := p.condition.(*search); ok {
+		switch s.matcher.(type) {
+		case substring, *wordMatcher:
+			return s.matcher.matchesText
+		}
+	}
+	return nil
+}
+
 // FindFragment returns an offset of text before which fragment does not occur, ignoring ASCII case, or -1 if it does
 // not occur at all. fragment must not be empty.
 func FindFragment(text, fragment []byte) int {

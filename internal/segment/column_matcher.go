@@ -24,8 +24,8 @@ type columnMatcher struct {
 	// canMatch is false if no value can match. values and verdicts are set if the kind can.
 	canMatch, isSearched bool
 	values               *column.Column
-	// literal and fragment are the arguments of FindCandidates, if the predicate has them for the column's kind.
-	literal, fragment []byte
+	// search has no fragment unless the predicate has one for the column's kind.
+	search column.Search
 	// verdicts is indexed by entry. valueVerdicts is indexed by value, and is empty until it is worth computing.
 	verdicts, valueVerdicts []verdict
 }
@@ -50,14 +50,7 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 		if !m.isField(f) {
 			continue
 		}
-		c := columnMatcher{columnIndex: columnIndex}
-		switch f.kind {
-		case row.KindString:
-			c.literal, c.fragment = m.GetRequiredLiteral(), m.GetRequiredFragment()
-		case row.KindID:
-			c.literal, c.fragment = m.GetRequiredID(), m.GetRequiredID()
-		default:
-		}
+		c := columnMatcher{columnIndex: columnIndex, search: m.getSearch(f.kind)}
 		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
 			if c.values, err = reader.loadScannedColumn(columnIndex); err != nil {
 				return err
@@ -72,6 +65,15 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 		m.unbindShapes()
 	}
 	return nil
+}
+
+func (m *predicateMatcher) getSearch(kind row.Kind) (search column.Search) {
+	if kind == row.KindID {
+		search.Literal, search.Fragment = m.GetRequiredID(), m.GetRequiredID()
+	} else if kind == row.KindString {
+		search.Literal, search.Fragment, search.ProvesMatch = m.GetRequiredLiteral(), m.GetRequiredFragment(), m.GetInfixTest()
+	}
+	return search
 }
 
 // allocateVerdicts returns unknown verdicts that are valid for the current block.
@@ -114,12 +116,16 @@ func (m *predicateMatcher) prepareColumns(reader *partReader, rowCount int) (can
 	m.rowCount += rowCount
 	for index := range m.columns {
 		c := &m.columns[index]
-		if c.canMatch && !c.isSearched && len(c.fragment) > 0 && searchRatio*m.rowCount >= c.values.GetSearchCost() {
+		if c.canMatch && !c.isSearched && len(c.search.Fragment) > 0 && searchRatio*m.rowCount >= c.values.GetSearchCost() {
 			c.isSearched, c.canMatch = true, false
 			for rest := c.verdicts; len(rest) > 0; {
 				rest = rest[copy(rest, falseVerdicts):]
 			}
-			c.values.FindCandidates(c.literal, c.fragment, func(entryIndex uint32) { c.verdicts[entryIndex], c.canMatch = verdictUnknown, true })
+			c.values.FindCandidates(c.search, func(entryIndex uint32, isMatch bool) {
+				if c.verdicts[entryIndex], c.canMatch = verdictUnknown, true; isMatch {
+					c.verdicts[entryIndex] = verdictTrue
+				}
+			})
 			reader.pacer.AddWork(c.values.GetMemorySize() / 8)
 		}
 		if valueCount := int(m.block.columns[c.columnIndex].valueCount); c.canMatch && len(c.valueVerdicts) == 0 && bulkRatio*m.rowCount >= valueCount {

@@ -16,7 +16,7 @@ func TestTemplatedScanMatchesModel(t *testing.T) {
 	traceID := findTraceID(t, batches)
 	for _, query := range []string{
 		"deadlock", "DEADLOCK", "NOT timeout severity=ERROR", "timeout OR deadlock", `"imeou"`, `"0x"`, `"00"`, `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`,
-		`body=~"[0-9]+ of [0-9]+"`, "severity=ERROR", "severity=WARN", "trace_id=" + traceID, "NOT trace_id=" + traceID, "trace_id=" + traceID[8:],
+		`body=~"[0-9]+ of [0-9]+"`, "severity=ERROR", "severity=WARN", `body=~"^ in "`, `body=~"ms$"`, "ms", "eth", "sent", "trace_id=" + traceID, "NOT trace_id=" + traceID, "trace_id=" + traceID[8:],
 	} {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()

@@ -20,16 +20,25 @@ func (c *Column) GetSearchCost() int {
 	return c.EntryCount
 }
 
-// FindCandidates calls visit, in ascending order, for at least each entry of a KindString or KindID column that
-// contains literal, and fragment if ASCII case is ignored. fragment is not empty, and is literal unless it is longer.
-func (c *Column) FindCandidates(literal, fragment []byte, visit func(entryIndex uint32)) {
+// Search describes the entries that can match a predicate.
+type Search struct {
+	// A matching entry contains Literal, and Fragment if ASCII case is ignored. Fragment is Literal unless it is longer.
+	Literal, Fragment []byte
+	// ProvesMatch is optional. It reports whether every entry matches that contains text without splitting a word.
+	ProvesMatch func(text []byte) bool
+}
+
+// FindCandidates calls visit, in ascending order, for at least each entry of a KindString or KindID column that can
+// match. isMatch is set if its template proves that it does. search.Fragment must not be empty.
+func (c *Column) FindCandidates(search Search, visit func(entryIndex uint32, isMatch bool)) {
+	visitUnproven := func(entryIndex uint32) { visit(entryIndex, false) }
 	switch {
 	case c.representation == entriesTemplated:
-		c.templates.findCandidates(fragment, visit)
-	case len(fragment) > len(literal):
-		c.findFragment(fragment, visit)
+		c.templates.findCandidates(search, visit)
+	case len(search.Fragment) > len(search.Literal):
+		c.findFragment(search.Fragment, visitUnproven)
 	default:
-		c.findLiteral(literal, visit)
+		c.findLiteral(search.Literal, visitUnproven)
 	}
 }
 
@@ -76,27 +85,42 @@ func (c *Column) findEntries(find func(text []byte) int, visit func(entryIndex u
 	}
 }
 
-// findCandidates visits the entries whose template has one word of fragment, or a variable that can hold that word.
-func (t *templateTable) findCandidates(fragment []byte, visit func(entryIndex uint32)) {
-	word, formats := selectWord(fragment)
+// findCandidates visits the entries whose template has one word of the fragment, or a variable that can hold that word.
+func (t *templateTable) findCandidates(search Search, visit func(entryIndex uint32, isMatch bool)) {
+	word, formats := selectWord(search.Fragment)
 	if filter.FindFragment(t.texts.data, word) >= 0 {
 		formats |= 1 << formatText
 	}
-	isCandidate, hasCandidate := make([]bool, len(t.summaries)), false
-	t.column.findFragment(word, func(code uint32) { isCandidate[code], hasCandidate = true, true })
+	results, hasCandidate := make([]struct{ isCandidate, isMatch bool }, len(t.summaries)), false
+	t.column.findFragment(word, func(code uint32) {
+		results[code].isCandidate, hasCandidate = true, true
+		results[code].isMatch = search.ProvesMatch != nil && t.hasLiteral(code, search.ProvesMatch)
+	})
 	for code, summary := range t.summaries {
 		if summary.formats&formats != 0 {
-			isCandidate[code], hasCandidate = true, true
+			results[code].isCandidate, hasCandidate = true, true
 		}
 	}
 	if !hasCandidate {
 		return
 	}
 	for entryIndex, entry := range t.entries {
-		if isCandidate[entry.code] {
-			visit(uint32(entryIndex))
+		if result := results[entry.code]; result.isCandidate {
+			visit(uint32(entryIndex), result.isMatch)
 		}
 	}
+}
+
+// hasLiteral reports whether isSelected is true for one of the literals between the variables of a template.
+func (t *templateTable) hasLiteral(code uint32, isSelected func(literal []byte) bool) bool {
+	for start, index := t.column.offsets[code], t.summaries[code].firstPiece; start < t.column.offsets[code+1]; index++ {
+		end := t.pieces[index].end
+		if isSelected(t.column.data[start:end]) {
+			return true
+		}
+		start = end + 2
+	}
+	return false
 }
 
 // selectWord returns a part of fragment that a string can have only inside its template or inside one variable, and

@@ -19,18 +19,22 @@ func lowerASCII(text []byte) []byte {
 	return lowered
 }
 
-// checkCandidates checks that FindCandidates omits no entry with literal and fragment, and returns how many it visits.
-func checkCandidates(t *testing.T, c *Column, literal, fragment []byte) (candidateCount int) {
+// checkCandidates checks that FindCandidates omits no entry with literal and fragment, and proves only those with
+// fragment. It returns how many it visits and proves.
+func checkCandidates(t *testing.T, c *Column, literal, fragment []byte) (candidateCount, provenCount int) {
 	t.Helper()
-	isCandidate := make([]bool, c.EntryCount)
-	c.FindCandidates(literal, fragment, func(entryIndex uint32) { isCandidate[entryIndex], candidateCount = true, candidateCount+1 })
+	hasFragment := func(text []byte) bool { return bytes.Contains(lowerASCII(text), lowerASCII(fragment)) }
+	isProven := map[uint32]bool{}
+	c.FindCandidates(Search{literal, fragment, hasFragment}, func(entryIndex uint32, isMatch bool) { isProven[entryIndex] = isMatch })
 	for entryIndex := range uint32(c.EntryCount) {
 		entry := c.GetEntry(entryIndex, 0, new([]byte)).Data
-		if !isCandidate[entryIndex] && bytes.Contains(entry, literal) && bytes.Contains(lowerASCII(entry), lowerASCII(fragment)) {
-			t.Fatalf("search for %q omitted %q", fragment, entry)
+		isMatch, isCandidate := isProven[entryIndex]
+		if !isCandidate && bytes.Contains(entry, literal) && hasFragment(entry) || isMatch && !hasFragment(entry) {
+			t.Fatalf("search for %q in %q has isCandidate = %t and isMatch = %t", fragment, entry, isCandidate, isMatch)
 		}
+		provenCount += int(countTrue(isMatch))
 	}
-	return candidateCount
+	return len(isProven), provenCount
 }
 
 func TestFindCandidatesInTemplates(t *testing.T) {
@@ -51,8 +55,13 @@ func TestFindCandidatesInTemplates(t *testing.T) {
 		checkCandidates(t, c, fragment, fragment)
 	}
 	for fragment, limit := range map[string]int{"dISK": 100, "FACE": 300, "USER": 200, "7 full": 100, ") [": 100, "absent": 0} {
-		if count := checkCandidates(t, c, nil, []byte(fragment)); count > limit {
+		if count, _ := checkCandidates(t, c, nil, []byte(fragment)); count > limit {
 			t.Errorf("%q has %d candidates, expected at most %d", fragment, count, limit)
+		}
+	}
+	for fragment, expected := range map[string]int{"dISK": 100, " ms": 100, "7 full": 0, "\x01\x02 full": 0} {
+		if _, actual := checkCandidates(t, c, nil, []byte(fragment)); actual != expected {
+			t.Errorf("templates prove %d matches of %q, expected %d", actual, fragment, expected)
 		}
 	}
 }
