@@ -3,6 +3,7 @@ package segment
 import (
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // fieldPosition locates one value in the values of a record.
@@ -35,7 +36,7 @@ type shapeBindings struct {
 }
 
 func (b *shapeBindings) reset(field filter.Field, shapes []row.Shape) {
-	b.field, b.shapes, b.ranges, b.positions = field, shapes, resize(b.ranges, len(shapes)), append(b.positions[:0], fieldPosition{})
+	b.field, b.shapes, b.ranges, b.positions = field, shapes, scratch.Resize(b.ranges, len(shapes)), append(b.positions[:0], fieldPosition{})
 	clear(b.ranges)
 }
 

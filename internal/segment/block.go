@@ -6,6 +6,7 @@ import (
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // block is the decoded header of a block frame, with the columns decoded so far. It is safe for concurrent use.
@@ -45,7 +46,7 @@ func readColumnExtents(decoder *column.Decoder, f *frame) []extent {
 func readTimes(decoder *column.Decoder, buffer []int64) []int64 {
 	rowCount, rowTime := decoder.ReadCount(maxBlockRows), decoder.ReadVarint()
 	gaps := decoder.ReadPacked(rowCount)
-	times := resize(buffer, len(gaps))
+	times := scratch.Resize(buffer, len(gaps))
 	for index, gap := range gaps {
 		previous := rowTime
 		if rowTime += int64(gap); rowTime < previous {
@@ -66,7 +67,7 @@ func decodeBlock(encoded []byte, f *frame, d *dictionary, reused *block) *block 
 	if rowCount == 0 || !b.build(decoder.ReadPacked(rowCount), &d.fieldTable) || len(b.columns) != len(b.extents) {
 		return nil
 	}
-	b.originCodes, b.indexes = resize(reused.originCodes, rowCount), resize(reused.indexes, rowCount)
+	b.originCodes, b.indexes = scratch.Resize(reused.originCodes, rowCount), scratch.Resize(reused.indexes, rowCount)
 	if !narrowCodes(b.originCodes, decoder.ReadPacked(rowCount), len(d.origins)) ||
 		!sumIndexes(b.indexes, decoder.ReadPacked(rowCount), b.originCodes, make([]uint32, len(d.origins))) || !decoder.IsComplete() {
 		return nil

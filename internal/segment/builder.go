@@ -9,6 +9,7 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
 	"github.com/tovana/tollway/internal/segment/radix"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 const (
@@ -97,7 +98,7 @@ func (b *Builder) AddBatch(position row.Position, encodedBatch []byte) error {
 // groupBatchRows returns the interval above the index of each row of batch, sorted by interval. Adding rows in that
 // order translates each definition once per interval.
 func (b *Builder) groupBatchRows(batch *row.Batch) []uint64 {
-	b.order = resize(b.order, len(batch.Rows))
+	b.order = scratch.Resize(b.order, len(batch.Rows))
 	interval := 0
 	for rowIndex := range b.order {
 		interval = b.findInterval(batch.Rows[rowIndex].Time, interval)

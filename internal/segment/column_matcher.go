@@ -6,6 +6,7 @@ import (
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // In the time that it takes to test one row, a pass over a whole column covers bulkRatio entries or values, and a search
@@ -83,7 +84,7 @@ func (m *predicateMatcher) allocateVerdicts(count int) []verdict {
 }
 
 func (m *predicateMatcher) unbindShapes() {
-	m.shapes, m.runs = resize(m.shapes, len(m.block.shapes)), m.runs[:0]
+	m.shapes, m.runs = scratch.Resize(m.shapes, len(m.block.shapes)), m.runs[:0]
 	for index := range m.shapes {
 		m.shapes[index] = shapeMatcher{verdicts: unknownVerdicts}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // A cursor filters rows in windows that grow, so that a source from which a page takes few rows costs little.
@@ -238,7 +239,7 @@ func (c *cursor) filterWindow(s *scanner) error {
 
 // selectMatches returns the ascending indexes of the rows of window that match the filter.
 func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) {
-	c.window = resize(c.window, window.end-window.start)
+	c.window = scratch.Resize(c.window, window.end-window.start)
 	copy(c.window, allRowIndexes[window.start:])
 	if c.journal != nil && c.zones != allZones {
 		references := c.journal.order.references

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // definitionOverhead is the size charged for each definition besides its bytes. It also bounds their number.
@@ -53,7 +54,7 @@ type codeMap struct {
 }
 
 func (m *codeMap) reset(sourceCount int) {
-	m.entries = resize(m.entries, sourceCount)
+	m.entries = scratch.Resize(m.entries, sourceCount)
 	if m.epoch++; m.epoch == 0 {
 		clear(m.entries[:cap(m.entries)])
 		m.epoch = 1

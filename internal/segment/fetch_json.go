@@ -6,6 +6,7 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // minCachingRows is the least number of rows for which the first fetch from a block caches its columns. The next page
@@ -125,7 +126,7 @@ func (r *renderer) leaveBlock() {
 // enterBlock makes b, which has the first of keys, the current block.
 func (r *renderer) enterBlock(b *block, keys []row.Key) {
 	r.leaveBlock()
-	r.block, r.shapes = b, resize(r.shapes, len(b.shapes))
+	r.block, r.shapes = b, scratch.Resize(r.shapes, len(b.shapes))
 	isDense := len(keys) >= minCachingRows && b.times[0] <= keys[minCachingRows-1].Time && keys[minCachingRows-1].Time <= b.times[len(b.times)-1]
 	r.isCaching = b.wasFetched.Swap(true) || isDense
 }

@@ -76,11 +76,3 @@ func hashContent(frames []frame) uint64 {
 func newCorruptError(format string, args ...any) error {
 	return failure.Errorf(failure.Corrupt, format, args...)
 }
-
-// resize returns a slice of the length with unspecified content, reusing buffer if it is large enough.
-func resize[T any](buffer []T, length int) []T {
-	if length > cap(buffer) {
-		return make([]T, length, max(length, 2*cap(buffer)))
-	}
-	return buffer[:length]
-}

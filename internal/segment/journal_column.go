@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // columnCostRatio is how many rows are copied to a column in the time that it takes to test one in its batch, which
@@ -76,7 +77,7 @@ func (r *runReader) buildColumn(columnIndex int) (*column.Column, error) {
 	defer columnBuilderPool.Put(b)
 	b.invertOrder(r.run, o)
 	shapeValues, rowIndexes := o.block.listColumnValues(columnIndex), b.rowIndexes
-	b.values, b.spans = b.values[:0], resize(b.spans, int(o.block.columns[columnIndex].valueCount))
+	b.values, b.spans = b.values[:0], scratch.Resize(b.spans, int(o.block.columns[columnIndex].valueCount))
 	for sliceIndex, slice := range r.run.slices {
 		for offset := range slice.endRow - slice.startRow {
 			rowIndex, rest := rowIndexes[offset], batches[sliceIndex].getValues(slice.startRow+offset)
@@ -102,7 +103,7 @@ func (b *columnBuilder) invertOrder(run *journalRun, o *runOrder) {
 	for index, slice := range run.slices {
 		sliceStarts[index+1] = sliceStarts[index] + slice.endRow - slice.startRow
 	}
-	b.rowIndexes = resize(b.rowIndexes, len(o.references))
+	b.rowIndexes = scratch.Resize(b.rowIndexes, len(o.references))
 	for rowIndex, reference := range o.references {
 		b.rowIndexes[sliceStarts[reference.sliceIndex]+uint32(reference.rowIndex)] = uint16(rowIndex)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tovana/tollway/internal/segment/pacing"
 	"github.com/tovana/tollway/internal/segment/radix"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // sortKeyBits is the number of leading time bits by which the rows of a run are radix-sorted.
@@ -169,7 +170,7 @@ func (s *runSorter) sortRun(run *journalRun, batches []*batchRows) *runOrder {
 		block:      block{times: make([]int64, rowCount), indexes: make([]uint32, rowCount), originCodes: make([]uint16, rowCount)},
 		references: make([]rowReference, rowCount),
 	}
-	s.shapeCodes = resize(s.shapeCodes, rowCount)
+	s.shapeCodes = scratch.Resize(s.shapeCodes, rowCount)
 	for rowIndex, word := range s.sortRows(run, set.origins) {
 		r := &s.rows[uint16(word)]
 		o.block.times[rowIndex], o.block.indexes[rowIndex], o.block.originCodes[rowIndex] = r.time, r.index, r.originCode
@@ -189,7 +190,7 @@ func (s *runSorter) sortRun(run *journalRun, batches []*batchRows) *runOrder {
 func (s *runSorter) sortRows(run *journalRun, origins []origin) []uint64 {
 	timeBits := bits.Len64(uint64(run.maxTime - run.minTime))
 	droppedBits := max(0, timeBits-sortKeyBits)
-	s.words = resize(s.words, len(s.rows))
+	s.words = scratch.Resize(s.words, len(s.rows))
 	for index := range s.rows {
 		s.words[index] = uint64(s.rows[index].time-run.minTime)>>droppedBits<<16 | uint64(index)
 	}

@@ -1,5 +1,7 @@
 package segment
 
+import "github.com/tovana/tollway/internal/segment/scratch"
+
 // layout maps the fields of a block's rows to values in its columns. It is derived from the rows' shape codes.
 //
 // A column holds one run of values for each field of each shape that uses it, with one value per row of that shape.
@@ -31,7 +33,7 @@ type columnLayout struct{ fieldIndex, valueCount uint32 }
 
 // build computes the layout of rows with the shape codes. It reports whether the codes are valid for table.
 func (l *layout) build(shapeCodes []uint64, table *fieldTable) bool {
-	*l = layout{rows: resize(l.rows, len(shapeCodes)), shapes: l.shapes[:0], columns: l.columns[:0]}
+	*l = layout{rows: scratch.Resize(l.rows, len(shapeCodes)), shapes: l.shapes[:0], columns: l.columns[:0]}
 	// nextRows has, for each shape code, the layout of its next row. The rank of an unused shape is 0.
 	nextRows := make([]rowLayout, len(table.shapeFields))
 	for rowIndex := 0; rowIndex < len(shapeCodes); rowIndex += 1 + rankRows(l.rows[rowIndex+1:], shapeCodes[rowIndex+1:], nextRows) {

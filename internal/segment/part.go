@@ -13,6 +13,7 @@ import (
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // Part is an open part file. It is safe for concurrent use.
@@ -92,7 +93,7 @@ func (p *Part) recoverFrames() error {
 		if err != nil || prefix[0] != frameBlock && prefix[0] != frameDictionary || f.header.size < framePrefixSize || f.getEnd() > p.info.FileSize {
 			return p.setMetadata(m)
 		}
-		header = resize(header, int(f.header.size))
+		header = scratch.Resize(header, int(f.header.size))
 		if err := p.readAt(header, offset); err != nil {
 			return err
 		}
@@ -163,7 +164,7 @@ func (p *Part) readExtent(e extent, buffer []byte) ([]byte, error) {
 	if e.offset < 0 || e.getEnd() > p.info.FileSize {
 		return nil, newCorruptError("%d bytes at offset %d are outside the part of %d bytes", e.size, e.offset, p.info.FileSize)
 	}
-	buffer = resize(buffer, int(e.size))
+	buffer = scratch.Resize(buffer, int(e.size))
 	if err := p.readAt(buffer, e.offset); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tovana/tollway/internal/segment/column"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // columnPools holds columns by the bit length of their encoded size, so that their buffers suit the next use.
@@ -23,7 +24,7 @@ func (p *pooledColumns) loadColumn(reader *partReader, columnIndex int) (*column
 	if values := b.decoded[columnIndex].Load(); values != nil {
 		return values, nil
 	}
-	*p = resize(*p, len(b.columns))
+	*p = scratch.Resize(*p, len(b.columns))
 	held := &(*p)[columnIndex]
 	if held.values != nil {
 		return held.values, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // verdict is the memoized result of a predicate. The two known verdicts have no bit in common.
@@ -144,7 +145,7 @@ func (m *predicateMatcher) bindDictionary(d *dictionary) {
 	m.hasOwnField = slices.ContainsFunc(d.fields, func(f field) bool { return f.section != row.SectionResource && m.isField(f) })
 	m.bindings.reset(filter.Field{Scope: m.Scope, Name: m.Name}, d.shapes)
 	if m.Scope == filter.ScopeNode || slices.ContainsFunc(d.sharedFields, m.isField) {
-		m.originVerdicts, m.sharedVerdicts = resize(m.originVerdicts, len(d.origins)), resize(m.sharedVerdicts, len(d.shared))
+		m.originVerdicts, m.sharedVerdicts = scratch.Resize(m.originVerdicts, len(d.origins)), scratch.Resize(m.sharedVerdicts, len(d.shared))
 		clear(m.originVerdicts)
 		clear(m.sharedVerdicts)
 	}

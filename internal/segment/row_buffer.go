@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 const (
@@ -71,7 +72,7 @@ func (b *rowBuffer) addRow(r *codedRow) {
 func (b *rowBuffer) sortRows(pacer *pacing.Pacer) []uint64 {
 	locationBits, timeBits := bits.Len(uint(len(b.slabs)))+slabBits, bits.Len64(uint64(b.maxTime-b.minTime))
 	droppedBits := max(0, timeBits-min(sortedTimeBits, 64-locationBits))
-	b.workspace.order = resize(b.workspace.order, b.rowCount)
+	b.workspace.order = scratch.Resize(b.workspace.order, b.rowCount)
 	order := b.workspace.order[:0]
 	var left, right codedRow
 	for slabIndex, slab := range b.slabs {

@@ -4,6 +4,7 @@ import (
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // summarizer computes the fields of a catalog.PartInfo that describe rows.
@@ -20,7 +21,7 @@ type originHashes struct {
 
 // setDefinitions sets the definitions of the rows that follow.
 func (s *summarizer) setDefinitions(d *definitions, pacer *pacing.Pacer) {
-	s.shapeHashes, s.origins = resize(s.shapeHashes, len(d.shapes)), resize(s.origins, len(d.origins))
+	s.shapeHashes, s.origins = scratch.Resize(s.shapeHashes, len(d.shapes)), scratch.Resize(s.origins, len(d.origins))
 	for code, shape := range d.shapes {
 		s.shapeHashes[code] = row.HashShape(shape)
 		pacer.AddWork(10 + len(shape)/8)

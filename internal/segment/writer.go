@@ -11,6 +11,7 @@ import (
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/scratch"
 	"github.com/tovana/tollway/internal/segment/tokenindex"
 )
 
@@ -73,7 +74,7 @@ func (w *partWriter) writePart(buffer *rowBuffer, fixedGeometry *geometry, pacer
 	}
 	w.summarizer.info = catalog.PartInfo{}
 	w.summarizer.setDefinitions(&buffer.definitions, pacer)
-	w.file = resize(w.file, buffer.getSize()/3) // Most files fit, so they grow without a copy.
+	w.file = scratch.Resize(w.file, buffer.getSize()/3) // Most files fit, so they grow without a copy.
 	w.file = append(w.file[:0], fileHeader...)
 	if err := w.writeFrames(buffer); err != nil {
 		return nil, catalog.PartInfo{}, err
@@ -116,7 +117,7 @@ func (w *partWriter) dropReferences() {
 
 // gatherRows copies the leading rows of order into the current block, and returns the rest.
 func (w *partWriter) gatherRows(buffer *rowBuffer, order []uint64) []uint64 {
-	w.values, w.valueEnds, w.times = resize(w.values, min(buffer.valueSize, w.blockSize))[:0], w.valueEnds[:0], w.times[:0]
+	w.values, w.valueEnds, w.times = scratch.Resize(w.values, min(buffer.valueSize, w.blockSize))[:0], w.valueEnds[:0], w.times[:0]
 	w.indexes, w.shapeCodes, w.originCodes = w.indexes[:0], w.shapeCodes[:0], w.originCodes[:0]
 	sizeLimit := w.dictionary.size + w.blockSize
 	r := new(codedRow)
@@ -141,7 +142,7 @@ func (w *partWriter) writeBlock() error {
 	if !w.layout.build(w.shapeCodes, &w.fields) || !w.splitRows() {
 		return newCorruptError("a row with a time from %d to %d has values that do not match its shape", w.times[0], w.times[len(w.times)-1])
 	}
-	w.header = binary.AppendUvarint(resize(w.header, framePrefixSize), uint64(len(w.layout.columns)))
+	w.header = binary.AppendUvarint(scratch.Resize(w.header, framePrefixSize), uint64(len(w.layout.columns)))
 	w.data = w.data[:0]
 	spans := w.spans
 	for _, layout := range w.layout.columns {
@@ -167,7 +168,7 @@ func (w *partWriter) splitRows() bool {
 	for index := 1; index < len(columnStarts); index++ {
 		columnStarts[index] = columnStarts[index-1] + w.layout.columns[index-1].valueCount
 	}
-	w.spans = resize(w.spans, w.layout.valueCount)
+	w.spans = scratch.Resize(w.spans, w.layout.valueCount)
 	spans, start := w.spans, 0
 	for rowIndex, layout := range w.layout.rows {
 		end, runs := w.valueEnds[rowIndex], w.layout.shapes[layout.shapeIndex].runs
@@ -191,7 +192,7 @@ func (w *partWriter) splitRows() bool {
 
 // appendKeys appends the four streams with one number per row to the header.
 func (w *partWriter) appendKeys() {
-	w.numbers = resize(w.numbers, len(w.times))
+	w.numbers = scratch.Resize(w.numbers, len(w.times))
 	for rowIndex, rowTime := range w.times {
 		w.numbers[rowIndex] = uint64(rowTime - w.times[max(rowIndex, 1)-1])
 	}
@@ -208,7 +209,7 @@ func (w *partWriter) appendKeys() {
 
 func (w *partWriter) writeDictionary() {
 	w.metadata.addSharedRecords(&w.dictionary.definitions, &w.fields)
-	w.header = appendDictionary(resize(w.header, framePrefixSize), &w.dictionary, &w.encoder)
+	w.header = appendDictionary(scratch.Resize(w.header, framePrefixSize), &w.dictionary, &w.encoder)
 	var added frame
 	w.file, added = appendFrame(w.file, frameDictionary, w.header, nil)
 	w.metadata.frames = append(w.metadata.frames, added)

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // Codecs of a byte stream.
@@ -71,10 +72,10 @@ func (d *Decoder) ReadByteStream() []byte { return d.readByteStreamInto(nil) }
 func (d *Decoder) readByteStreamInto(buffer []byte) []byte {
 	if d.ReadCount(codecZstd) == codecRaw {
 		stored := d.ReadBytes()
-		return append(resize(buffer, len(stored)+decodeMargin)[:0], stored...)
+		return append(scratch.Resize(buffer, len(stored)+decodeMargin)[:0], stored...)
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
-	buffer = resize(buffer, size+decodeMargin)
+	buffer = scratch.Resize(buffer, size+decodeMargin)
 	data, err := zstdDecoder.DecodeAll(compressed, buffer[:0:size+decodeMargin])
 	if err != nil || len(data) != size {
 		d.fail()

@@ -74,11 +74,3 @@ func (d *Decoder) ReadCount(limit int) int {
 }
 
 func (d *Decoder) fail() { d.Reader = row.Reader{Failed: true} }
-
-// resize returns a slice of the length with unspecified content, reusing buffer if it is large enough.
-func resize[T any](buffer []T, length int) []T {
-	if length > cap(buffer) {
-		return make([]T, length, max(length, 2*cap(buffer)))
-	}
-	return buffer[:length]
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // Representations of the entries of a column.
@@ -203,7 +204,7 @@ func (c *Column) readEntries(d *Decoder) bool {
 }
 
 func (c *Column) readBytes(d *Decoder) bool {
-	c.offsets = resize(c.offsets, c.EntryCount+1)
+	c.offsets = scratch.Resize(c.offsets, c.EntryCount+1)
 	c.data = d.readByteStreamInto(c.data)
 	end := 0
 	if c.representation == entriesSized {

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // Span locates one value in the buffer of a block.
@@ -109,7 +110,7 @@ func (e *Encoder) appendPrepared(dst []byte, c *preparedColumn) []byte {
 		dst = e.appendByteStream(dst, c.data, minSavedSize)
 	}
 	if c.representation == entriesSized {
-		e.integers = resize(e.integers, c.EntryCount)
+		e.integers = scratch.Resize(e.integers, c.EntryCount)
 		for index := range e.integers {
 			e.integers[index] = uint64(c.offsets[index+1] - c.offsets[index])
 		}
@@ -138,8 +139,8 @@ func (e *Encoder) buildDictionary(c *preparedColumn, buffer []byte, values []Spa
 		maxEntryCount = len(values) / 8
 	}
 	tableBits := bits.Len(uint(maxEntryCount)) + 2
-	e.table, c.entryIndexes = resize(e.table, 1<<tableBits), resize(c.entryIndexes, len(values))
-	e.entries, e.keys = resize(e.entries, maxEntryCount), resize(e.keys, maxEntryCount)
+	e.table, c.entryIndexes = scratch.Resize(e.table, 1<<tableBits), scratch.Resize(c.entryIndexes, len(values))
+	e.entries, e.keys = scratch.Resize(e.entries, maxEntryCount), scratch.Resize(e.keys, maxEntryCount)
 	clear(e.table)
 	table, entries, keys, codes := e.table, e.entries[:0], e.keys, c.entryIndexes[:len(values)]
 	for index, value := range values {
@@ -179,7 +180,7 @@ func (c *preparedColumn) setNumbers(buffer []byte, entries []Span, rowTimes []in
 	if !isNumberKind(c.Kind) {
 		return false
 	}
-	c.representation, c.entryNumbers = entriesNumbers, resize(c.entryNumbers, len(entries))
+	c.representation, c.entryNumbers = entriesNumbers, scratch.Resize(c.entryNumbers, len(entries))
 	if c.Kind == row.KindTime && !c.IsDictionary {
 		c.representation = entriesRelative
 	}
@@ -220,12 +221,12 @@ func (c *Column) setBytes(buffer []byte, entries []Span) {
 }
 
 func (c *Column) concatenateEntries(buffer []byte, entries []Span, terminatorSize uint32) {
-	offsets, size := resize(c.offsets, len(entries)+1), uint32(0)
+	offsets, size := scratch.Resize(c.offsets, len(entries)+1), uint32(0)
 	for index, entry := range entries {
 		size += entry.End - entry.Start + terminatorSize
 		offsets[index+1] = size
 	}
-	data := resize(c.data, int(size)+chunkMargin)
+	data := scratch.Resize(c.data, int(size)+chunkMargin)
 	for index, entry := range entries {
 		target := data[offsets[index]:]
 		target[copy(target, buffer[entry.Start:entry.End])] = 0

@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/huff0"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 const (
@@ -34,7 +35,7 @@ func (e *Encoder) AppendIntegers(dst []byte, numbers []uint64) []byte {
 		lowDelta, highDelta = min(lowDelta, number-previous), max(highDelta, number-previous)
 		previous = number
 	}
-	e.residuals = resize(e.residuals, len(numbers))
+	e.residuals = scratch.Resize(e.residuals, len(numbers))
 	residuals, spread, flags := e.residuals, uint64(high-low), 0
 	if uint64(highDelta-lowDelta) < spread {
 		residuals, low, spread, flags = residuals[1:], lowDelta, uint64(highDelta-lowDelta), deltaFlag
@@ -55,7 +56,7 @@ func (e *Encoder) AppendIntegers(dst []byte, numbers []uint64) []byte {
 	if planeCount > 0 {
 		dst = binary.AppendUvarint(dst, divisor)
 	}
-	e.plane = resize(e.plane, len(residuals))
+	e.plane = scratch.Resize(e.plane, len(residuals))
 	for planeIndex := range planeCount {
 		plane, shift := e.plane[:len(residuals)], uint(8*planeIndex)&63
 		for index, residual := range residuals {
@@ -105,7 +106,7 @@ func (e *Encoder) compressPlane(plane []byte) []byte {
 
 // ReadIntegers reads a stream of count numbers. The result is valid until the next call.
 func (d *Decoder) ReadIntegers(count int) []uint64 {
-	d.integers = resize(d.integers, count)
+	d.integers = scratch.Resize(d.integers, count)
 	if d.readIntegersInto(d.integers); d.Failed {
 		return nil
 	}
@@ -155,7 +156,7 @@ func (d *Decoder) readPlane(length int) []byte {
 	if len(stored) == length {
 		return stored
 	}
-	d.plane = resize(d.plane, length)
+	d.plane = scratch.Resize(d.plane, length)
 	if len(stored) == 1 && length > 0 {
 		fillBytes(d.plane, stored[0])
 		return d.plane

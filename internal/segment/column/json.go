@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 const (
@@ -92,7 +93,7 @@ type JSONRow struct {
 // loop per field takes half the instructions of one per row, and its branches are predictable.
 func (w *JSONWriter) AppendField(rows []*JSONRow, ranks []uint32, field *JSONField) {
 	c := field.column
-	w.numbers = resize(w.numbers, len(rows))
+	w.numbers = scratch.Resize(w.numbers, len(rows))
 	switch {
 	case !field.isShort:
 		for index, target := range rows {

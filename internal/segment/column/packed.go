@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // groupSize is the number of values of a packed stream that share a base and a width.
@@ -47,7 +48,7 @@ func (s bitString) loadBits(position uint32) uint64 {
 
 // packBits replaces the content of buffer with each of numbers in as many bits as its element of widths.
 func packBits(buffer bitString, numbers []uint64, widths []byte) bitString {
-	buffer, widths = resize(buffer, 8*len(numbers)+bitMargin), widths[:len(numbers)]
+	buffer, widths = scratch.Resize(buffer, 8*len(numbers)+bitMargin), widths[:len(numbers)]
 	var pending, position uint64
 	for index, number := range numbers {
 		pending |= number << (position % 64)
@@ -71,7 +72,7 @@ func (d *Decoder) readBitString(buffer bitString, bitCount uint64) bitString {
 	if uint64(len(stored)) != (bitCount+7)/8 || len(stored) > MaxStreamSize*8 {
 		d.fail()
 	}
-	buffer = resize(buffer, len(stored)+bitMargin)
+	buffer = scratch.Resize(buffer, len(stored)+bitMargin)
 	copy(buffer, stored)
 	return buffer
 }
@@ -105,7 +106,7 @@ func (e *Encoder) appendPacked(dst []byte, p *packedStream, numbers []uint64) []
 // packNumbers sets p, and returns the bases and widths of its groups.
 func (e *Encoder) packNumbers(p *packedStream, numbers []uint64) (bases, widths []uint64) {
 	groupCount := (len(numbers) + groupSize - 1) / groupSize
-	e.groupNumbers, e.residuals, e.plane = resize(e.groupNumbers, 2*groupCount), resize(e.residuals, len(numbers)), resize(e.plane, len(numbers))
+	e.groupNumbers, e.residuals, e.plane = scratch.Resize(e.groupNumbers, 2*groupCount), scratch.Resize(e.residuals, len(numbers)), scratch.Resize(e.plane, len(numbers))
 	bases, spreads := e.groupNumbers[:groupCount], e.groupNumbers[groupCount:]
 	for groupIndex := range bases {
 		group := numbers[groupIndex*groupSize : min(len(numbers), (groupIndex+1)*groupSize)]
@@ -119,7 +120,7 @@ func (e *Encoder) packNumbers(p *packedStream, numbers []uint64) (bases, widths 
 		}
 		bases[groupIndex], spreads[groupIndex] = uint64(low), uint64(high-low)
 	}
-	p.divisor, p.groups = divideByCommonDivisor(e.residuals, slices.Max(spreads)), resize(p.groups, groupCount)
+	p.divisor, p.groups = divideByCommonDivisor(e.residuals, slices.Max(spreads)), scratch.Resize(p.groups, groupCount)
 	widths, start := spreads, uint32(0)
 	for groupIndex, spread := range spreads {
 		width := uint32(bits.Len64(spread / p.divisor))
@@ -134,7 +135,7 @@ func (e *Encoder) packNumbers(p *packedStream, numbers []uint64) (bases, widths 
 
 // readPacked reads a stream of count numbers into p.
 func (d *Decoder) readPacked(p *packedStream, count int) {
-	p.divisor, p.groups = d.ReadUvarint(), resize(p.groups, (count+groupSize-1)/groupSize)
+	p.divisor, p.groups = d.ReadUvarint(), scratch.Resize(p.groups, (count+groupSize-1)/groupSize)
 	for index, base := range d.ReadIntegers(len(p.groups)) {
 		p.groups[index].base = base
 	}
@@ -165,7 +166,7 @@ func (d *Decoder) ReadPacked(count int) []uint64 {
 	if d.Failed || count == 0 {
 		return nil
 	}
-	d.integers = resize(d.integers, count)
+	d.integers = scratch.Resize(d.integers, count)
 	for groupIndex := range d.packed.groups {
 		d.packed.unpackGroup(groupIndex, d.integers[groupIndex*groupSize:min(count, (groupIndex+1)*groupSize)])
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // A template is a string in which each variable, a word with a digit, is replaced by variableMarker and a format.
@@ -70,8 +72,8 @@ func (e *Encoder) splitEntries(c *Column) bool {
 		return false
 	}
 	t := &e.templates.templateSplitter
-	t.templates, t.digits = resize(t.templates, 2*len(c.data)+chunkMargin), resize(t.digits, len(c.data)+chunkMargin)[:0]
-	t.spans, t.variables, t.textSpans = resize(t.spans, c.EntryCount), t.variables[:0], t.textSpans[:0]
+	t.templates, t.digits = scratch.Resize(t.templates, 2*len(c.data)+chunkMargin), scratch.Resize(t.digits, len(c.data)+chunkMargin)[:0]
+	t.spans, t.variables, t.textSpans = scratch.Resize(t.spans, c.EntryCount), t.variables[:0], t.textSpans[:0]
 	data, start := c.data[:len(c.data)+chunkMargin], 0
 	for index := range t.spans {
 		variableCount := len(t.variables)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // templateTable holds strings as templates and packed variables, and expands one at a time.
@@ -67,7 +68,7 @@ func (t *templateTable) read(d *Decoder, entryCount int) bool {
 
 // locateEntries sets t.entries, and returns the number of bits in all fields.
 func (t *templateTable) locateEntries(entryCount int) (bitCount uint64) {
-	t.entries = resize(t.entries, entryCount)
+	t.entries = scratch.Resize(t.entries, entryCount)
 	var codes [groupSize]uint64
 	for start, summaries := 0, t.summaries; start < entryCount; start += groupSize {
 		entries := t.entries[start:min(entryCount, start+groupSize)]
@@ -93,11 +94,11 @@ func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
 	if bytes.Count(data, []byte{variableMarker}) != len(descriptors) || bytes.Count(data, []byte{0}) != templateCount || data[len(data)-1] != 0 {
 		return false
 	}
-	t.pieces, t.summaries = resize(t.pieces, len(descriptors)+templateCount), resize(t.summaries, templateCount)
-	t.column.offsets = resize(t.column.offsets, templateCount+1)
+	t.pieces, t.summaries = scratch.Resize(t.pieces, len(descriptors)+templateCount), scratch.Resize(t.summaries, templateCount)
+	t.column.offsets = scratch.Resize(t.column.offsets, templateCount+1)
 	locatePieces(t.pieces, data)
 	flags, baseCount := t.describePieces(descriptors)
-	t.bases = resize(t.bases, int(baseCount))
+	t.bases = scratch.Resize(t.bases, int(baseCount))
 	for index := range t.bases {
 		t.bases[index] = d.ReadUvarint()
 	}
@@ -245,7 +246,7 @@ func (c *Column) Expand(pacer *pacing.Pacer) bool {
 	}
 	t := c.templates
 	c.words = append(append(c.words[:0], t.column.data...), t.texts.data...)
-	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], resize(c.offsets, c.EntryCount+1)
+	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], scratch.Resize(c.offsets, c.EntryCount+1)
 	for entryIndex := uint32(0); entryIndex < uint32(c.EntryCount); {
 		output := c.data[len(c.data):cap(c.data)]
 		c.words = slices.Grow(c.words, len(output)+1)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
 // A slot is one variable of one template. Its descriptor is the width of its field in bits, plus modeStep times its mode.
@@ -76,7 +77,7 @@ func (t *templateEncoder) mayLoseToZstd() bool {
 // assignSlots sets t.slotIndexes and the length of t.slots.
 func (t *templateEncoder) assignSlots() {
 	const unrolledCount = 8 // A fixed number of stores spares a mispredicted branch for most strings.
-	t.firstSlots, t.slotIndexes = t.firstSlots[:0], resize(t.slotIndexes, len(t.variables)+unrolledCount)
+	t.firstSlots, t.slotIndexes = t.firstSlots[:0], scratch.Resize(t.slotIndexes, len(t.variables)+unrolledCount)
 	rest, slotCount := t.slotIndexes, uint32(0)
 	for index, span := range t.spans {
 		code := t.column.getPreparedCode(index)
@@ -88,7 +89,7 @@ func (t *templateEncoder) assignSlots() {
 		}
 		rest = rest[span.RowIndex:]
 	}
-	t.slots, t.slotIndexes = resize(t.slots, int(slotCount)), t.slotIndexes[:len(t.variables)]
+	t.slots, t.slotIndexes = scratch.Resize(t.slots, int(slotCount)), t.slotIndexes[:len(t.variables)]
 	for index := range t.slots {
 		t.slots[index] = slotSummary{low: math.MaxUint64}
 	}
@@ -146,7 +147,7 @@ func (t *templateEncoder) replaceRepeatedNumbers() {
 
 // packVariables sets t.descriptors, t.bases and t.bits.
 func (t *templateEncoder) packVariables() {
-	t.descriptors, t.bases, t.widths = resize(t.descriptors, len(t.slots)), t.bases[:0], resize(t.widths, len(t.variables))
+	t.descriptors, t.bases, t.widths = scratch.Resize(t.descriptors, len(t.slots)), t.bases[:0], scratch.Resize(t.widths, len(t.variables))
 	for index := range t.slots {
 		slot := &t.slots[index]
 		width, basedWidth := bits.Len64(slot.high), bits.Len64(slot.high-slot.low)

@@ -1,0 +1,10 @@
+// Package scratch reuses the memory of slices.
+package scratch
+
+// Resize returns a slice of the length with unspecified content, reusing buffer if it is large enough.
+func Resize[T any](buffer []T, length int) []T {
+	if length > cap(buffer) {
+		return make([]T, length, max(length, 2*cap(buffer)))
+	}
+	return buffer[:length]
+}
