@@ -68,13 +68,15 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 	return nil
 }
 
-func (m *predicateMatcher) getSearch(kind row.Kind) (search column.Search) {
-	if kind == row.KindID {
-		search.Literal, search.Fragment = m.GetRequiredID(), m.GetRequiredID()
-	} else if kind == row.KindString {
-		search.Literal, search.Fragment, search.ProvesMatch = m.GetRequiredLiteral(), m.GetRequiredFragment(), m.GetInfixTest()
+func (m *predicateMatcher) getSearch(kind row.Kind) column.Search {
+	switch kind {
+	case row.KindString:
+		return column.Search{Literal: m.GetRequiredLiteral(), Fragment: m.GetRequiredFragment(), ProvesMatch: m.GetInfixTest()}
+	case row.KindID:
+		return column.Search{Literal: m.GetRequiredID(), Fragment: m.GetRequiredID()}
+	default:
+		return column.Search{}
 	}
-	return search
 }
 
 // allocateVerdicts returns unknown verdicts that are valid for the current block.
