@@ -235,6 +235,8 @@ func (v *Voter) publishStatus() {
 	}
 	if previous == nil || previous.IsVoter != status.IsVoter || previous.Term != status.Term ||
 		previous.Leader != status.Leader || !slices.Equal(previous.Voters, status.Voters) {
-		v.status.Store(new(status))
+		if v.status.Store(&publishedStatus{status, make(chan struct{})}); previous != nil {
+			close(previous.replaced)
+		}
 	}
 }

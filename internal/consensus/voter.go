@@ -62,6 +62,11 @@ type Status struct {
 	Voters []string
 }
 
+type publishedStatus struct {
+	Status
+	replaced chan struct{}
+}
+
 // Voter is one node's part in the replicated log. On a node that is not a voter it runs no timer and creates no file.
 type Voter struct {
 	config  Config
@@ -79,7 +84,7 @@ type Voter struct {
 	writeResults chan error
 	readSignal   chan struct{}
 	nextRead     atomic.Pointer[readBatch]
-	status       atomic.Pointer[Status]
+	status       atomic.Pointer[publishedStatus]
 
 	loopState
 }
@@ -155,7 +160,21 @@ func Start(config Config) (*Voter, error) {
 }
 
 // GetStatus returns the current status without taking a lock.
-func (v *Voter) GetStatus() Status { return *v.status.Load() }
+func (v *Voter) GetStatus() Status { return v.status.Load().Status }
+
+// WaitForStatus returns the first status that satisfies the condition, or the current one when ctx ends.
+func (v *Voter) WaitForStatus(ctx context.Context, condition func(Status) bool) Status {
+	for {
+		published := v.status.Load()
+		if condition(published.Status) || ctx.Err() != nil {
+			return published.Status
+		}
+		select {
+		case <-published.replaced:
+		case <-ctx.Done():
+		}
+	}
+}
 
 // Close stops the voter. Calls in progress fail.
 func (v *Voter) Close() error {

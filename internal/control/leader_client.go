@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/tovana/tollway/internal/consensus"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/schedule"
@@ -14,11 +16,15 @@ const (
 	// leaderCheckInterval is how long a call waits before it checks whether another voter has become the leader.
 	leaderCheckInterval = 150 * time.Millisecond
 	leaderRetryDelay    = 25 * time.Millisecond
+	// statusWaitTimeout is how long voters hold the searches of a large cluster. If all its nodes polled during an election,
+	// they would delay it.
+	statusWaitTimeout = 500 * time.Millisecond
 )
 
 // leaderClient finds the catalog leader and sends requests to it.
 type leaderClient struct {
 	endpoint *rpc.Endpoint
+	feed     *Feed
 	voters   atomic.Pointer[[]string]
 	leader   atomic.Pointer[string]
 	// searchSlot admits one search at a time; concurrent callers share its result.
@@ -26,8 +32,8 @@ type leaderClient struct {
 	searches   atomic.Uint64
 }
 
-func newLeaderClient(endpoint *rpc.Endpoint, seeds []string) *leaderClient {
-	client := &leaderClient{endpoint: endpoint, searchSlot: make(chan struct{}, 1)}
+func newLeaderClient(endpoint *rpc.Endpoint, feed *Feed, seeds []string) *leaderClient {
+	client := &leaderClient{endpoint: endpoint, feed: feed, searchSlot: make(chan struct{}, 1)}
 	client.voters.Store(&seeds)
 	client.leader.Store(&seeds[0])
 	return client
@@ -45,26 +51,27 @@ func (c *leaderClient) findLeader(ctx context.Context) string {
 		return *c.leader.Load()
 	}
 	defer c.searches.Add(1)
-	ctx, cancel := context.WithTimeout(ctx, leaderCheckInterval)
+	previous, request, timeout := *c.leader.Load(), &statusRequest{}, leaderCheckInterval
+	if c.feed.Current().IsLarge() {
+		request.SilentLeader, timeout = previous, timeout+statusWaitTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	voters := *c.voters.Load()
-	leaders := make(chan string, len(voters))
+	statuses := make(chan *consensus.Status, len(voters))
 	for _, address := range voters {
 		go func() {
-			status, err := statusMethod.Call(ctx, c.endpoint, address, &struct{}{})
-			if err != nil {
-				leaders <- ""
-			} else {
-				leaders <- status.Leader
-			}
+			status, _ := statusMethod.Call(ctx, c.endpoint, address, request) // A voter that fails names no leader.
+			statuses <- cmp.Or(status, &consensus.Status{})
 		}()
 	}
-	previous := *c.leader.Load()
 	for range voters {
 		// A voter that names the previous leader can be out of date, so the search continues.
-		if leader := <-leaders; leader != "" && leader != previous {
-			c.leader.Store(&leader)
-			return leader
+		if status := <-statuses; status.Leader != "" && status.Leader != previous {
+			c.leader.Store(&status.Leader)
+			return status.Leader
+		} else if status.IsLeader && request.SilentLeader != "" {
+			break
 		}
 	}
 	return previous
@@ -114,7 +121,7 @@ func (c *leaderClient) cancelOnQuorumLoss(ctx context.Context, cancel func()) {
 	for schedule.Sleep(ctx, leaderCheckInterval) {
 		voters, failureCount := *c.voters.Load(), 0
 		for _, address := range voters {
-			if _, err := statusMethod.Call(ctx, c.endpoint, address, &struct{}{}); err != nil {
+			if _, err := statusMethod.Call(ctx, c.endpoint, address, &statusRequest{}); err != nil {
 				failureCount++
 			}
 		}

@@ -76,7 +76,7 @@ func StartMember(config Config) (*Member, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{
 		Feed: config.Feed, Pins: &Pins{feed: config.Feed},
-		config: config, voter: voter, client: newLeaderClient(config.Endpoint, config.Seeds), cancel: cancel,
+		config: config, voter: voter, client: newLeaderClient(config.Endpoint, config.Feed, config.Seeds), cancel: cancel,
 	}
 	member.self.Store(&catalog.Replica{})
 	member.SetHealthSource(func() Health { return Health{} })
@@ -177,8 +177,12 @@ func (m *Member) handleRead(ctx context.Context, _ *struct{}) (*uint64, error) {
 
 func (m *Member) registerHandlers() {
 	endpoint := m.config.Endpoint
-	statusMethod.Handle(endpoint, func(context.Context, *struct{}) (*consensus.Status, error) {
-		return new(m.voter.GetStatus()), nil
+	statusMethod.Handle(endpoint, func(ctx context.Context, request *statusRequest) (*consensus.Status, error) {
+		ctx, cancel := context.WithTimeout(ctx, statusWaitTimeout)
+		defer cancel()
+		return new(m.voter.WaitForStatus(ctx, func(status consensus.Status) bool {
+			return request.SilentLeader == "" || status.IsLeader || status.Leader != "" && status.Leader != request.SilentLeader
+		})), nil
 	})
 	watchMethod.Handle(endpoint, m.handleWatch)
 	relayHeartbeatMethod.Handle(endpoint, m.handleRelayedHeartbeat)

@@ -9,7 +9,7 @@ import (
 
 // Every node answers these methods.
 var (
-	statusMethod         = rpc.Method[struct{}, consensus.Status]{Name: "control.status", Class: rpc.ClassControl}
+	statusMethod         = rpc.Method[statusRequest, consensus.Status]{Name: "control.status", Class: rpc.ClassControl}
 	watchMethod          = rpc.Method[watchRequest, update]{Name: "control.watch", Class: rpc.ClassControl}
 	relayHeartbeatMethod = rpc.Method[heartbeat, heartbeatReply]{Name: "control.relay_heartbeat", Class: rpc.ClassControl}
 )
@@ -24,6 +24,11 @@ var (
 )
 
 type voterReplacement struct{ OldAddress, NewAddress string }
+
+type statusRequest struct {
+	// SilentLeader, unless empty, makes a follower wait up to statusWaitTimeout until it knows another leader.
+	SilentLeader string
+}
 
 type watchRequest struct {
 	After uint64

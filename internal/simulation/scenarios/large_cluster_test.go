@@ -3,11 +3,13 @@ package scenarios
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tovana/tollway/client"
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/rpc"
 	"github.com/tovana/tollway/internal/simulation/cluster"
 )
 
@@ -82,6 +84,39 @@ func TestSilentMachineOfLargeClusterDelaysAPageOnceAndNoOtherHeartbeat(t *testin
 			if elapsed := time.Since(startTime); isFalse || elapsed > 1700*time.Millisecond && !slices.Equal(suspected, expected) {
 				h.Fatalf("nodes %v are suspected after %s, expected %v", suspected, elapsed, expected)
 			}
+		}
+	})
+}
+
+func TestLargeClusterWaitsForAnElectionWithoutPolling(t *testing.T) {
+	var searchCount atomic.Int64
+	options := newLargeOptions()
+	options.BeforeStart = func(node *cluster.Node) {
+		node.Interceptor = func(stage rpc.Stage, method string) error {
+			if stage == rpc.BeforeCall && method == "control.status" {
+				searchCount.Add(1)
+			}
+			return nil
+		}
+	}
+	runScenario(t, options, func(h *harness) {
+		h.publishParts(3)
+		leader := slices.IndexFunc(h.getCatalog().Nodes, func(node client.Node) bool { return node.Leader })
+		h.Nodes[leader].Crash()
+		h.startQuery(20, client.Query{}).expectNumbers(getSequence(1, 4))
+		time.Sleep(5 * time.Second)
+		for index, node := range h.getCatalog().Nodes {
+			if (node.State == string(catalog.NodeUp)) == (index == leader) {
+				h.Errorf("node %d is %s, expected that only the former leader %d is down", node.ID, node.State, leader+1)
+			}
+		}
+		h.Nodes[(leader+1)%5].Crash()
+		h.Nodes[(leader+2)%5].Crash()
+		time.Sleep(2 * time.Second)
+		searchCount.Store(0)
+		time.Sleep(5 * time.Second)
+		if rate := searchCount.Load() / 5 / int64(len(h.Nodes)); rate > 30 {
+			h.Errorf("without a leader, a node made %d calls a second to the voters, expected at most 30", rate)
 		}
 	})
 }
