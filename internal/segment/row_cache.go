@@ -31,8 +31,10 @@ func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yi
 	if !ok {
 		cached = part.cache.addValue(key, new(rowCache), 0).(*rowCache)
 	}
-	texts, addedSize := cached.getRows(keys), 0
-	defer func() { part.cache.growValue(key, cached, addedSize) }()
+	texts := cached.getRows(keys)
+	defer func() {
+		part.cache.growValue(key, cached, cached.addRows(keys, texts, part.cache.budget/maxRowCacheDivisor))
+	}()
 	for index, isOpen := 0, true; index < len(keys) && isOpen; {
 		if texts[index] != nil {
 			*dst = append(*dst, texts[index]...)
@@ -44,7 +46,7 @@ func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yi
 			end++
 		}
 		if err := FetchJSON(source, keys[index:end], group, dst, yield, func() bool {
-			addedSize += cached.addRow(keys[index], (*dst)[start:], part.cache.budget/maxRowCacheDivisor)
+			texts[index] = slices.Clone((*dst)[start:])
 			index, isOpen = index+1, visit()
 			start = len(*dst)
 			return isOpen
@@ -74,18 +76,20 @@ func (c *rowCache) getRows(keys []row.Key) [][]byte {
 	return texts
 }
 
-// addRow keeps a copy of text, and returns the number of bytes by which that grew c. It first drops all rows if they
+// addRows keeps each of texts that is not nil, and returns the number of bytes by which that grew c. It first drops all rows if they
 // exceed maxSize.
-func (c *rowCache) addRow(key row.Key, text []byte, maxSize int64) (growth int) {
+func (c *rowCache) addRows(keys []row.Key, texts [][]byte, maxSize int64) (growth int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previousSize := c.size
 	if c.rows == nil || c.size > maxSize {
 		c.rows, c.size = map[row.Key][]byte{}, 0
 	}
-	if c.rows[key] == nil {
-		c.rows[key] = slices.Clone(text)
-		c.size += int64(96 + cap(c.rows[key]))
+	for index, key := range keys {
+		if texts[index] != nil && c.rows[key] == nil {
+			c.rows[key] = texts[index]
+			c.size += int64(96 + cap(texts[index]))
+		}
 	}
 	return int(c.size - previousSize)
 }
