@@ -194,11 +194,12 @@ func (c *cursor) takeResult(s *scanner) bool {
 		return false
 	}
 	result := c.results.blocks[c.resultIndex].Load()
-	if result != nil {
-		c.listed = result.matches
-		s.addResult(result)
+	if result == nil || result == denseResult {
+		return false
 	}
-	return result != nil
+	c.listed = result.matches
+	s.addResult(result)
+	return true
 }
 
 // selectRange starts on the rows of the loaded block, from firstRow on, that are in the scan's range. A sparse scan tests
@@ -206,7 +207,7 @@ func (c *cursor) takeResult(s *scanner) bool {
 func (c *cursor) selectRange(s *scanner, firstRow int) error {
 	s.stats.BlocksScanned++
 	c.rows = indexRange{max(c.reader.findRow(s.Range.Low), firstRow), c.reader.findRow(s.Range.High)}
-	if c.rows.isEmpty() || c.results == nil || c.results.cache == nil || !s.isSparse() {
+	if c.rows.isEmpty() || c.results == nil || c.results.cache == nil || !s.isSparse() || c.results.blocks[c.resultIndex].Load() == denseResult {
 		return nil
 	}
 	matches, err := c.selectMatches(s, indexRange{0, len(c.reader.block.times)})
@@ -214,6 +215,7 @@ func (c *cursor) selectRange(s *scanner, firstRow int) error {
 		return err
 	}
 	if len(matches) > maxSparseMatches {
+		c.results.setResult(c.resultIndex, denseResult)
 		start, _ := slices.BinarySearch(matches, uint16(c.rows.start))
 		end, _ := slices.BinarySearch(matches, uint16(c.rows.end))
 		c.setMatches(s, matches[start:end], c.rows.takeNext(maxBlockRows, s.Descending))
@@ -247,6 +249,7 @@ func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) 
 	}
 	s.stats.RowsScanned += int64(len(c.window))
 	matches, err := c.evaluator.selectRows(&c.reader, c.window, true)
+	s.matchCount += int64(len(matches))
 	s.pacer.AddWork(200 + len(c.window) + 10*len(matches))
 	return matches, err
 }
@@ -293,7 +296,7 @@ func (c *cursor) updateBound(s *scanner) {
 	for ; !c.blocks.isEmpty(); c.blocks.takeNext(1, s.Descending) {
 		blockIndex := c.blocks.getNext(s.Descending)
 		result := c.results.blocks[blockIndex].Load()
-		if result == nil || len(result.matches) > 0 {
+		if !result.hasNoMatch() {
 			c.raiseBound(s, c.part.blocks[blockIndex].minTime, c.part.blocks[blockIndex].maxTime)
 			return
 		}

@@ -24,8 +24,12 @@ type blockResult struct {
 	rowsScanned int64
 }
 
-// prunedResult is that of a block that bounds or token filters rule out.
-var prunedResult = new(blockResult)
+// prunedResult is that of a block that bounds or token filters rule out. denseResult stands for more than
+// maxSparseMatches, which a scan finds in windows.
+var prunedResult, denseResult = new(blockResult), new(blockResult)
+
+// hasNoMatch reports whether the result is known and empty. r may be nil.
+func (r *blockResult) hasNoMatch() bool { return r != nil && r != denseResult && len(r.matches) == 0 }
 
 // filterResults holds the known results of one filter on the blocks of a part, or on the runs of a section of a
 // journal. It is safe for concurrent use.
@@ -82,7 +86,7 @@ func (s *scanner) loadResults(cache *Cache, key cacheKey, newBlocks func() []ato
 }
 
 func (r *filterResults) setResult(index int, result *blockResult) {
-	if r.blocks[index].CompareAndSwap(nil, result) && result != prunedResult {
+	if r.blocks[index].CompareAndSwap(nil, result) && result != prunedResult && result != denseResult {
 		r.cache.growValue(r.key, r, 32+56*len(result.matches))
 	}
 }
@@ -109,6 +113,7 @@ func (r *partReader) loadResults(s *scanner) *filterResults {
 
 // addResult counts a known result like the work that found it, since the coordinator plans by the density of matches.
 func (s *scanner) addResult(result *blockResult) {
+	s.matchCount += int64(len(result.matches))
 	if s.stats.RowsScanned += result.rowsScanned; result == prunedResult {
 		s.stats.BlocksSkipped++
 	} else {

@@ -60,7 +60,7 @@ func (n *sectionScan) addRunCursors(s *scanner, sourceIndex int) {
 				result = prunedResult
 				results.setResult(c.resultIndex, result)
 			}
-			if result != nil && len(result.matches) == 0 {
+			if result.hasNoMatch() {
 				s.addResult(result)
 				continue
 			}

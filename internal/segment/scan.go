@@ -83,7 +83,8 @@ type scanner struct {
 	// unusedScans holds the state of exhausted cursors of runs.
 	unusedScans []*partScan
 	filterKey   string
-	matchCount  int64
+	// matchCount counts the matches among stats.RowsScanned.
+	matchCount int64
 }
 
 // Scan merges the matching rows of sources, and opens each only when the merge reaches its bounds. It never stops
@@ -120,7 +121,6 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 			}
 			result.Matches = append(result.Matches, c.takeMatch(s))
 			isFinished = isFinished || keyCount == s.Limit
-			s.matchCount++
 			s.pacer.AddWork(50)
 		} else {
 			if err := c.advance(s); err != nil {
