@@ -10,9 +10,10 @@ import (
 )
 
 // In a large cluster, one of every heartbeatsPerRelay nodes merges their heartbeats into one call. It answers only after
-// the leader has, so a node notices a failed relay within one interval, long before the leader would suspect the node.
+// the leader has, so a node notices a failed relay within heartbeatTimeout, before the leader would suspect the node.
 const (
 	heartbeatInterval  = 300 * time.Millisecond
+	heartbeatTimeout   = 2 * heartbeatInterval
 	heartbeatsPerRelay = 10
 	// mergeWindow is how long a relay waits for further heartbeats.
 	mergeWindow = 20 * time.Millisecond
@@ -69,7 +70,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, relay *catalog.Node) (*heart
 	if relay == nil {
 		return m.deliverHeartbeats(ctx, []*heartbeat{message})
 	}
-	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	reply, err := relayHeartbeatMethod.Call(ctx, m.config.Endpoint, relay.PeerAddress, message)
 	if err == nil {
@@ -79,7 +80,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, relay *catalog.Node) (*heart
 }
 
 func (m *Member) deliverHeartbeats(ctx context.Context, messages []*heartbeat) (*heartbeatReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*heartbeatInterval)
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	return callLeader(ctx, m.client, heartbeatMethod, &messages)
 }

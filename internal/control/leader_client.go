@@ -3,6 +3,8 @@ package control
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,8 +41,9 @@ func newLeaderClient(endpoint *rpc.Endpoint, feed *Feed, seeds []string) *leader
 	return client
 }
 
-// findLeader asks all voters for their status, and returns the address of the leader or else of the previous one.
-func (c *leaderClient) findLeader(ctx context.Context) string {
+// findLeader asks voters for their status, and returns the address of the leader or else of the previous one.
+// isCallPending says that a call to the previous one is still waiting for its answer.
+func (c *leaderClient) findLeader(ctx context.Context, isCallPending bool) string {
 	searches := c.searches.Load()
 	select {
 	case c.searchSlot <- struct{}{}:
@@ -51,13 +54,16 @@ func (c *leaderClient) findLeader(ctx context.Context) string {
 		return *c.leader.Load()
 	}
 	defer c.searches.Add(1)
-	previous, request, timeout := *c.leader.Load(), &statusRequest{}, leaderCheckInterval
+	previous, voters, request, timeout := *c.leader.Load(), *c.voters.Load(), &statusRequest{}, leaderCheckInterval
 	if c.feed.Current().IsLarge() {
 		request.SilentLeader, timeout = previous, timeout+statusWaitTimeout
+		// A leader that is merely slow gets no further call.
+		if voters = sampleFollowers(voters, previous); !isCallPending || len(voters) == 0 {
+			voters = append(voters, previous)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	voters := *c.voters.Load()
 	statuses := make(chan *consensus.Status, len(voters))
 	for _, address := range voters {
 		go func() {
@@ -77,6 +83,13 @@ func (c *leaderClient) findLeader(ctx context.Context) string {
 	return previous
 }
 
+// sampleFollowers returns two random voters other than leader, so that the failure of one delays no search.
+func sampleFollowers(voters []string, leader string) []string {
+	followers := slices.DeleteFunc(slices.Clone(voters), func(address string) bool { return address == leader })
+	rand.Shuffle(len(followers), func(left, right int) { followers[left], followers[right] = followers[right], followers[left] })
+	return followers[:min(2, len(followers))]
+}
+
 // callLeader repeats the call until a leader answers it or ctx ends. The request can take effect more than once.
 func callLeader[Request, Response any](
 	ctx context.Context, client *leaderClient, method rpc.Method[Request, Response], request *Request,
@@ -91,7 +104,7 @@ func callLeader[Request, Response any](
 		}
 		previous := address
 		if address = *client.leader.Load(); address == previous {
-			address = client.findLeader(ctx)
+			address = client.findLeader(ctx, false)
 		}
 		if ctx.Err() != nil || (address == previous && !schedule.Sleep(ctx, leaderRetryDelay)) {
 			return nil, failure.Errorf(failure.Unavailable, "no catalog leader answered: %w", err)
@@ -104,7 +117,7 @@ func callLeader[Request, Response any](
 func (c *leaderClient) cancelOnLeaderChange(ctx context.Context, address string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(leaderCheckInterval, func() {
-		for c.findLeader(ctx) == address && schedule.Sleep(ctx, leaderRetryDelay) {
+		for c.findLeader(ctx, true) == address && schedule.Sleep(ctx, leaderRetryDelay) {
 			continue
 		}
 		cancel()

@@ -166,7 +166,7 @@ func (m *Member) GetReport(ctx context.Context) (*Report, error) {
 // trip to every voter, so the reads of a large cluster wait briefly for each other.
 func (m *Member) handleRead(ctx context.Context, _ *struct{}) (*uint64, error) {
 	confirm := func([]struct{}) (*uint64, error) {
-		err := m.voter.WaitLinearizable(ctx)
+		err := m.voter.WaitLinearizable(context.WithoutCancel(ctx)) // It serves the whole batch, and ends with the leadership.
 		return new(m.Current().Number), err
 	}
 	if generation := m.Current(); generation.IsLarge() {

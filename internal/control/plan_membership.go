@@ -33,17 +33,41 @@ func (s *scheduler) getSuspicionTimeout() time.Duration {
 	return min(suspicionTimeout+time.Duration(excessCount)*suspicionExtension, maxSuspicionTimeout)
 }
 
+func (s *scheduler) isHeard(node *catalog.Node, timeout time.Duration) bool {
+	entry := s.heartbeats.get(node)
+	return entry != nil && time.Since(entry.receivedAt) < timeout
+}
+
+// isMajoritySilent reports whether most up nodes of a large cluster are overdue, or were within timeout. The leader is
+// then more likely new or overloaded than most machines lost, and the other nodes need time to be heard again.
+func (s *scheduler) isMajoritySilent(timeout time.Duration) bool {
+	if !s.generation.IsLarge() {
+		return false
+	}
+	silentCount := 0
+	for _, node := range s.generation.Nodes {
+		if node.State == catalog.NodeUp && !s.isHeard(node, timeout) {
+			silentCount++
+		}
+	}
+	if 2*silentCount > countUpNodes(s.generation) {
+		s.majoritySilentAt = time.Now()
+	}
+	return time.Since(s.majoritySilentAt) < timeout
+}
+
 func (s *scheduler) planNodeStates() (edits []catalog.Edit) {
 	timeout := s.getSuspicionTimeout()
+	if s.isMajoritySilent(timeout) {
+		timeout = maxSuspicionTimeout
+	}
 	for _, node := range s.generation.Nodes {
 		self := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
-		entry := s.heartbeats.get(node)
-		isHeard := entry != nil && time.Since(entry.receivedAt) < timeout
 		var state catalog.NodeState
 		switch age := s.getAge(incarnationJoined(self)); {
-		case node.State == catalog.NodeUp && !isHeard && age > timeout:
+		case node.State == catalog.NodeUp && !s.isHeard(node, timeout) && age > timeout:
 			state = catalog.NodeSuspected
-		case node.State == catalog.NodeSuspected && isHeard:
+		case node.State == catalog.NodeSuspected && s.isHeard(node, suspicionTimeout):
 			state, s.recoveredAt[node.ID] = catalog.NodeUp, time.Now()
 		default:
 			continue

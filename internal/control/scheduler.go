@@ -28,6 +28,8 @@ type scheduler struct {
 	floorRaisedAt, rebalancedAt  time.Time
 	// recoveredAt holds when each recently suspected node was heard again, without a restart.
 	recoveredAt map[row.NodeID]time.Time
+	// majoritySilentAt is when most nodes of a large cluster were last overdue at once.
+	majoritySilentAt time.Time
 	// sealing holds the IDs of the shards with a running seal.
 	sealing    sync.Map
 	goroutines sync.WaitGroup

@@ -31,7 +31,7 @@ func (m *Member) CatchUp(ctx context.Context, number uint64) (*catalog.Generatio
 			leader := *m.client.leader.Load()
 			callCtx, cancelCall := m.client.cancelOnLeaderChange(ctx, leader)
 			if m.pullUpdate(callCtx, leader) != nil && schedule.Sleep(ctx, leaderRetryDelay) {
-				m.client.findLeader(ctx)
+				m.client.findLeader(ctx, false)
 			}
 			cancelCall()
 		}

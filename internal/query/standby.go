@@ -50,7 +50,8 @@ func (c *indexCache) handleStandby(ctx context.Context, request *standbyRequest)
 	c.mutex.Lock()
 	hasBudget := c.hasBudgetLocked()
 	c.mutex.Unlock()
-	if !hasBudget {
+	// Nothing waits for this work, so it is the first that a node drops.
+	if !hasBudget || c.store.Pool.IsMachineOverloaded() || c.store.Pool.IsCongested() {
 		return nil, nil
 	}
 	err := c.warmIndex(ctx, request.Shard, request.Fields)

@@ -115,8 +115,35 @@ func TestLargeClusterWaitsForAnElectionWithoutPolling(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		searchCount.Store(0)
 		time.Sleep(5 * time.Second)
-		if rate := searchCount.Load() / 5 / int64(len(h.Nodes)); rate > 30 {
-			h.Errorf("without a leader, a node made %d calls a second to the voters, expected at most 30", rate)
+		if rate := searchCount.Load() / 5 / int64(len(h.Nodes)); rate > 20 {
+			h.Errorf("without a leader, a node made %d calls a second to the voters, expected at most 20", rate)
+		}
+	})
+}
+
+func TestSlowLeaderOfLargeClusterGetsFewFurtherCalls(t *testing.T) {
+	var isSlow atomic.Bool
+	var searchCount, heartbeatCount atomic.Int64
+	options := newLargeOptions()
+	options.BeforeStart = func(node *cluster.Node) {
+		node.Interceptor = func(stage rpc.Stage, method string) error {
+			switch {
+			case !isSlow.Load():
+			case stage == rpc.BeforeCall && method == "control.status":
+				searchCount.Add(1)
+			case stage == rpc.AfterHandle && method == "control.heartbeat":
+				heartbeatCount.Add(1)
+				time.Sleep(400 * time.Millisecond)
+			}
+			return nil
+		}
+	}
+	runScenario(t, options, func(h *harness) {
+		time.Sleep(5 * time.Second)
+		isSlow.Store(true)
+		time.Sleep(10 * time.Second)
+		if limit := 10 * int64(len(h.Nodes)); searchCount.Load() > limit || heartbeatCount.Load() > limit {
+			h.Errorf("%d searches and %d calls with heartbeats took place in 10 s, expected at most %d each", searchCount.Load(), heartbeatCount.Load(), limit)
 		}
 	})
 }
