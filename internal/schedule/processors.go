@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,43 +10,47 @@ import (
 )
 
 const (
-	// maxQuietCoreShare is the CPU time per unit of time up to which one processor serves a node.
-	maxQuietCoreShare = 0.25
+	// maxQuietCoreShare is the CPU time per unit of time up to which one processor serves a node. Beyond it, the node has
+	// at least processorsPerBusyCore processors, and as many for each core that it uses.
+	maxQuietCoreShare     = 0.25
+	processorsPerBusyCore = 2
 	// The CPU time is sampled rarely on a quiet node, where each timer is a measurable cost.
 	quietSampleInterval = 500 * time.Millisecond
 	busySampleInterval  = 100 * time.Millisecond
 )
 
-// processors gives the Go runtime one processor while a node is quiet, and busyCount otherwise. With an idle processor,
-// each goroutine that becomes runnable wakes a thread, which finds no work and sleeps again. See journal/append-path.md.
+// processors gives the Go runtime no more processors than the load needs. With an idle processor, each goroutine that
+// becomes runnable wakes a thread, which finds no work and sleeps again. See journal/append-path.md.
 type processors struct {
-	busyCount  int
-	setCount   func(int) int
-	getCPUTime func() time.Duration
-	busyStarts chan struct{}
+	maxCount      int
+	setGoMaxProcs func(int) int
+	getCPUTime    func() time.Duration
+	busyStarts    chan struct{}
 
-	mutex     sync.Mutex // orders the calls of setCount
-	isQuiet   atomic.Bool
+	mutex     sync.Mutex // orders the changes of count
+	count     atomic.Int64
 	wasMarked atomic.Bool // since the last sample
 }
 
-// AdjustProcessors sets GOMAXPROCS to busyCount, and until ctx ends lowers it to 1 whenever the process is quiet. After
-// markBusy returns, it is busyCount for at least 100 ms.
-func AdjustProcessors(ctx context.Context, busyCount int) (markBusy func()) {
-	return startProcessors(ctx, busyCount, runtime.GOMAXPROCS, getCPUTime).markBusy
+// AdjustProcessors keeps GOMAXPROCS between 1 and maxCount until ctx ends, and then leaves it at maxCount. After
+// markBusy returns, it is maxCount for at least 100 ms.
+func AdjustProcessors(ctx context.Context, maxCount int) (markBusy func()) {
+	return startProcessors(ctx, maxCount, runtime.GOMAXPROCS, getCPUTime).markBusy
 }
 
-func startProcessors(ctx context.Context, busyCount int, setCount func(int) int, getCPUTime func() time.Duration) *processors {
-	p := &processors{busyCount: busyCount, setCount: setCount, getCPUTime: getCPUTime, busyStarts: make(chan struct{}, 1)}
-	setCount(busyCount)
-	go p.sampleLoad(ctx)
+func startProcessors(ctx context.Context, maxCount int, setGoMaxProcs func(int) int, getCPUTime func() time.Duration) *processors {
+	p := &processors{maxCount: maxCount, setGoMaxProcs: setGoMaxProcs, getCPUTime: getCPUTime, busyStarts: make(chan struct{}, 1)}
+	p.setCount(maxCount)
+	if getCPUTime() > 0 {
+		go p.sampleLoad(ctx)
+	}
 	return p
 }
 
 func (p *processors) markBusy() {
 	p.wasMarked.Store(true)
-	if p.isQuiet.Load() {
-		p.setQuiet(false)
+	if int(p.count.Load()) < p.maxCount {
+		p.setCount(p.maxCount)
 		select {
 		case p.busyStarts <- struct{}{}:
 		default:
@@ -54,10 +59,10 @@ func (p *processors) markBusy() {
 }
 
 func (p *processors) sampleLoad(ctx context.Context) {
-	defer p.setQuiet(false)
+	defer p.setCount(p.maxCount)
 	for ctx.Err() == nil {
 		interval := busySampleInterval
-		if p.isQuiet.Load() {
+		if p.count.Load() == 1 {
 			interval = quietSampleInterval
 		}
 		startTime, startCPUTime := time.Now(), p.getCPUTime()
@@ -65,19 +70,24 @@ func (p *processors) sampleLoad(ctx context.Context) {
 		case <-ctx.Done():
 		case <-p.busyStarts:
 		case <-time.After(interval):
-			coreShare := float64(p.getCPUTime()-startCPUTime) / float64(time.Since(startTime))
-			p.setQuiet(!p.wasMarked.Swap(false) && coreShare <= maxQuietCoreShare)
+			p.setCount(p.selectCount(float64(p.getCPUTime()-startCPUTime) / float64(time.Since(startTime))))
 		}
 	}
 }
 
-func (p *processors) setQuiet(isQuiet bool) {
+func (p *processors) selectCount(coreShare float64) int {
+	switch {
+	case p.wasMarked.Swap(false):
+		return p.maxCount
+	case coreShare <= maxQuietCoreShare:
+		return 1
+	}
+	return min(int(math.Ceil(processorsPerBusyCore*max(coreShare, 1))), p.maxCount)
+}
+
+func (p *processors) setCount(count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := p.busyCount
-	if isQuiet {
-		count = 1
-	}
-	p.setCount(count) // It stops the world, but only if the count changes.
-	p.isQuiet.Store(isQuiet)
+	p.setGoMaxProcs(count) // It stops the world, but only if the count changes.
+	p.count.Store(int64(count))
 }

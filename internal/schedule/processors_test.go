@@ -11,6 +11,7 @@ import (
 func TestProcessorsFollowTheLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var count, cpuTime atomic.Int64
+		cpuTime.Store(1)
 		ctx, cancel := context.WithCancel(t.Context())
 		p := startProcessors(ctx, 5, func(next int) int { return int(count.Swap(int64(next))) },
 			func() time.Duration { return time.Duration(cpuTime.Load()) })
@@ -26,7 +27,11 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		cpuTime.Add(int64(quietSampleInterval / 5))
 		expectCount("light load", quietSampleInterval, 1)
 		cpuTime.Add(int64(quietSampleInterval / 2))
-		expectCount("heavy load", quietSampleInterval, 5)
+		expectCount("half a core", quietSampleInterval, 2)
+		cpuTime.Add(int64(busySampleInterval * 3 / 2))
+		expectCount("one and a half cores", busySampleInterval, 3)
+		cpuTime.Add(int64(busySampleInterval * 3))
+		expectCount("three cores", busySampleInterval, 5)
 		expectCount("end of the load", busySampleInterval, 1)
 		p.markBusy()
 		expectCount("mark", 0, 5)

@@ -6,5 +6,5 @@ import "time"
 
 func yieldThread() {}
 
-// getCPUTime reports one busy core, so the process keeps all its processors.
-func getCPUTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
+// getCPUTime returns 0, which means that it is unknown.
+func getCPUTime() time.Duration { return 0 }
