@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tovana/tollway/internal/bufferpool"
@@ -35,11 +34,16 @@ type outgoingFrame struct {
 	sentCount int
 }
 
+type nonBlockingWriter interface {
+	// writeWithoutBlocking returns how many bytes of data the socket took. It ignores errors.
+	writeWithoutBlocking(data []byte) int
+}
+
 // connection sends and receives frames, for either end. It has a goroutine for writing only while frames are queued.
 type connection struct {
 	class  *classState
 	socket net.Conn
-	raw    syscall.RawConn // nil unless socket is a plain descriptor
+	direct nonBlockingWriter // nil unless socket is one
 	reader *bufio.Reader
 
 	hasReceived atomic.Bool // since the last health check
@@ -58,9 +62,7 @@ type connection struct {
 func newConnection(class *classState, socket net.Conn) *connection {
 	c := &connection{class: class, socket: socket}
 	c.reader = bufio.NewReaderSize(c, readBufferSize)
-	if plain, ok := socket.(syscall.Conn); ok {
-		c.raw, _ = plain.SyscallConn() // Without it, every frame goes through the queue.
-	}
+	c.direct, _ = socket.(nonBlockingWriter) // Without it, every frame goes through the queue.
 	return c
 }
 
@@ -130,8 +132,8 @@ func (c *connection) sendAndUnlock(outgoing *outgoingFrame, isBusy bool) error {
 		return c.err
 	}
 	// The write cannot block, so it may hold the lock. It saves a goroutine hand-off on a quiet connection.
-	if !c.isWriting && !isBusy && c.raw != nil {
-		if outgoing.sentCount = writeWithoutBlocking(c.raw, outgoing.data); outgoing.sentCount == len(outgoing.data) {
+	if !c.isWriting && !isBusy && c.direct != nil {
+		if outgoing.sentCount = c.direct.writeWithoutBlocking(outgoing.data); outgoing.sentCount == len(outgoing.data) {
 			c.class.releaseFrame(outgoing)
 			return nil
 		}

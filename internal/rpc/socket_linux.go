@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -17,7 +18,18 @@ const maxRawReadSize = 1 << 19
 // switches. See journal/append-path.md.
 type rawSocket struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw         syscall.RawConn
+	read, write transfer
+}
+
+// transfer is one direction of a rawSocket. Its fields replace the variables of a closure, which would be allocated.
+type transfer struct {
+	mutex  sync.Mutex
+	trap   uintptr
+	run    func(descriptor uintptr) (isDone bool)
+	buffer []byte
+	count  int
+	errno  syscall.Errno
 }
 
 // wrapSocket passes on the results of a dial or accept.
@@ -26,38 +38,44 @@ func wrapSocket(socket net.Conn, err error) (net.Conn, error) {
 	if !ok {
 		return socket, err
 	}
-	raw, err := plain.SyscallConn()
-	return rawSocket{plain, raw}, err
+	s := &rawSocket{TCPConn: plain, read: transfer{trap: syscall.SYS_READ}, write: transfer{trap: syscall.SYS_WRITE}}
+	s.read.run, s.write.run = s.read.runSystemCall, s.write.runSystemCall
+	s.raw, err = plain.SyscallConn()
+	return s, err
 }
 
-// transferBytes runs a read or write system call.
-func transferBytes(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer))) //nolint:gosec // The kernel stays within buffer.
-	return max(int(count), 0), errno
+// runSystemCall makes only a read wait for the descriptor.
+func (t *transfer) runSystemCall(descriptor uintptr) (isDone bool) {
+	address := unsafe.Pointer(unsafe.SliceData(t.buffer)) //nolint:gosec // The kernel stays within buffer.
+	count, _, errno := syscall.RawSyscall(t.trap, descriptor, uintptr(address), uintptr(len(t.buffer)))
+	t.count, t.errno = max(int(count), 0), errno
+	return errno != syscall.EAGAIN || t.trap == syscall.SYS_WRITE
 }
 
-func (s rawSocket) Read(buffer []byte) (count int, err error) {
-	if len(buffer) > maxRawReadSize {
+func (s *rawSocket) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 || len(buffer) > maxRawReadSize {
 		return s.TCPConn.Read(buffer)
 	}
-	var errno syscall.Errno
-	err = s.raw.Read(func(descriptor uintptr) bool {
-		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
-		return errno != syscall.EAGAIN
-	})
-	switch {
+	t := &s.read
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.buffer = buffer
+	err := s.raw.Read(t.run)
+	switch t.buffer = nil; {
 	case err != nil:
 		return 0, err
-	case errno != 0:
-		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", errno)}
-	case count == 0 && len(buffer) > 0:
+	case t.errno != 0:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", t.errno)}
+	case t.count == 0:
 		return 0, io.EOF
 	}
-	return count, nil
+	return t.count, nil
 }
 
-func (s rawSocket) Write(data []byte) (int, error) {
-	count := writeWithoutBlocking(s.raw, data)
+func (s *rawSocket) Write(data []byte) (int, error) {
+	s.write.mutex.Lock()
+	defer s.write.mutex.Unlock()
+	count := s.writeLocked(data)
 	if count == len(data) {
 		return count, nil
 	}
@@ -65,12 +83,17 @@ func (s rawSocket) Write(data []byte) (int, error) {
 	return count + restCount, err
 }
 
-// writeWithoutBlocking returns how many bytes of data the socket took. It ignores errors, which the blocking write of
-// the remainder reports.
-func writeWithoutBlocking(raw syscall.RawConn, data []byte) (count int) {
-	_ = raw.Write(func(descriptor uintptr) bool {
-		count, _ = transferBytes(syscall.SYS_WRITE, descriptor, data)
-		return true
-	})
-	return count
+// writeWithoutBlocking implements nonBlockingWriter.
+func (s *rawSocket) writeWithoutBlocking(data []byte) int {
+	s.write.mutex.Lock()
+	defer s.write.mutex.Unlock()
+	return s.writeLocked(data)
+}
+
+func (s *rawSocket) writeLocked(data []byte) int {
+	t := &s.write
+	t.buffer, t.count = data, 0
+	_ = s.raw.Write(t.run) // The blocking write of the remainder reports the error.
+	t.buffer = nil
+	return t.count
 }

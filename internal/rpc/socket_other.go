@@ -2,11 +2,6 @@
 
 package rpc
 
-import (
-	"net"
-	"syscall"
-)
+import "net"
 
 func wrapSocket(socket net.Conn, err error) (net.Conn, error) { return socket, err }
-
-func writeWithoutBlocking(syscall.RawConn, []byte) int { return 0 }
