@@ -2,9 +2,11 @@ package journal
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -160,6 +162,24 @@ func FuzzRecoverRecords(f *testing.F) {
 	})
 }
 
+func TestTailsMessagesRoundTrip(t *testing.T) {
+	shard := &catalog.Shard{ID: math.MaxUint64, Group: 300, Replicas: []catalog.Replica{{Node: 900, Incarnation: 2}}}
+	prefix := &catalog.Prefix{Length: 7, DecodedSize: 1 << 40, Summary: row.Summary{RowCount: 9, Digest: math.MaxUint64, MinTime: -5, MaxTime: math.MaxInt64}}
+	checkRoundTrip(t, &tailsRequest{[]*catalog.Shard{shard, shard}}, new(tailsRequest))
+	checkRoundTrip(t, &tailsResponse{[]*catalog.Prefix{nil, {}, prefix}}, new(tailsResponse))
+}
+
+func checkRoundTrip(t *testing.T, message encoding.BinaryAppender, decoded encoding.BinaryUnmarshaler) {
+	t.Helper()
+	encoded, _ := message.AppendBinary(nil)
+	if err := decoded.UnmarshalBinary(encoded); err != nil || !reflect.DeepEqual(decoded, message) {
+		t.Errorf("%+v was decoded as %+v with error %v", message, decoded, err)
+	}
+	if err := decoded.UnmarshalBinary(encoded[:len(encoded)-1]); err == nil {
+		t.Errorf("truncated %T was decoded", message)
+	}
+}
+
 func FuzzDecodeMessage(f *testing.F) {
 	shard := catalog.Shard{ID: testShard, Group: 300, Replicas: []catalog.Replica{{Node: 1, Incarnation: 2}, {Node: 900, Incarnation: 1}}}
 	seed, _ := (&dataMessage{Shard: shard, Data: encodeTestFile()[fileHeaderSize+runHeaderSize:]}).AppendBinary(nil)
@@ -170,6 +190,8 @@ func FuzzDecodeMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _, _ = decodeShardList(data)
 		_ = new(lengthMessage).UnmarshalBinary(data)
+		_ = new(tailsRequest).UnmarshalBinary(data)
+		_ = new(tailsResponse).UnmarshalBinary(data)
 		if decoded, err := decodeManifest(data); err == nil {
 			encoded := decoded.encode()
 			if second, err := decodeManifest(encoded[:len(encoded)/2]); err != nil || !reflect.DeepEqual(second, decoded) {

@@ -29,10 +29,88 @@ var (
 // fetchMethod returns consecutive records.
 type fetchMethod = rpc.Method[fetchRequest, rpc.Bytes]
 
+// tailsRequest and tailsResponse have their own encoding, since each new query sends one to every sequencer of its groups.
 type tailsRequest struct{ Shards []*catalog.Shard }
+
+func (m *tailsRequest) AppendBinary(dst []byte) ([]byte, error) {
+	for _, shard := range m.Shards {
+		dst = appendShard(dst, shard)
+	}
+	return dst, nil
+}
+
+func (m *tailsRequest) UnmarshalBinary(data []byte) error {
+	reader := row.Reader{Rest: data}
+	for len(reader.Rest) > 0 && !reader.Failed {
+		m.Shards = append(m.Shards, new(readShard(&reader, make([]catalog.Replica, 0, 3))))
+	}
+	return checkReader(&reader, len(data))
+}
 
 // tailsResponse has one element per shard: its committed tail, or nil if the sequencer cannot commit it.
 type tailsResponse struct{ Prefixes []*catalog.Prefix }
+
+func (m *tailsResponse) AppendBinary(dst []byte) ([]byte, error) {
+	for _, prefix := range m.Prefixes {
+		if prefix == nil {
+			dst = binary.AppendUvarint(dst, 0)
+			continue
+		}
+		for _, number := range [...]uint64{1, uint64(prefix.Length), prefix.DecodedSize, prefix.Summary.RowCount, prefix.Summary.Digest} {
+			dst = binary.AppendUvarint(dst, number)
+		}
+		dst = binary.AppendVarint(binary.AppendVarint(dst, prefix.Summary.MinTime), prefix.Summary.MaxTime)
+	}
+	return dst, nil
+}
+
+func (m *tailsResponse) UnmarshalBinary(data []byte) error {
+	reader := row.Reader{Rest: data}
+	for len(reader.Rest) > 0 && !reader.Failed {
+		var prefix *catalog.Prefix
+		if readNumber(&reader, 1) == 1 {
+			prefix = &catalog.Prefix{
+				Length: uint32(readNumber(&reader, math.MaxUint32)), DecodedSize: reader.ReadUvarint(),
+				Summary: row.Summary{RowCount: reader.ReadUvarint(), Digest: reader.ReadUvarint(), MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint()},
+			}
+		}
+		m.Prefixes = append(m.Prefixes, prefix)
+	}
+	return checkReader(&reader, len(data))
+}
+
+// appendShard omits the seal.
+func appendShard(dst []byte, shard *catalog.Shard) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(shard.ID)), uint64(shard.Group))
+	dst = binary.AppendUvarint(dst, uint64(len(shard.Replicas)))
+	for _, replica := range shard.Replicas {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(replica.Node)), uint64(replica.Incarnation))
+	}
+	return dst
+}
+
+// readShard appends the shard's replicas to replicas.
+func readShard(reader *row.Reader, replicas []catalog.Replica) catalog.Shard {
+	id, group := row.ShardID(reader.ReadUvarint()), row.GroupID(readNumber(reader, math.MaxUint16))
+	for range readNumber(reader, math.MaxUint8) {
+		replicas = append(replicas,
+			catalog.Replica{Node: row.NodeID(readNumber(reader, math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
+	}
+	return catalog.Shard{ID: id, Group: group, Replicas: replicas}
+}
+
+func readNumber(reader *row.Reader, limit uint64) uint64 {
+	number := reader.ReadUvarint()
+	reader.Failed = reader.Failed || number > limit
+	return min(number, limit)
+}
+
+func checkReader(reader *row.Reader, messageSize int) error {
+	if reader.Failed {
+		return failure.Errorf(failure.Corrupt, "journal message of %d bytes is malformed", messageSize)
+	}
+	return nil
+}
 
 // prefixRequest asks a replica to fetch what it lacks of the first Length batches.
 type prefixRequest struct {
@@ -69,34 +147,16 @@ type dataMessage struct {
 }
 
 func (m *dataMessage) AppendBinary(dst []byte) ([]byte, error) {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(m.Shard.ID)), uint64(m.Shard.Group))
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(m.Offset)), uint64(len(m.Shard.Replicas)))
-	for _, replica := range m.Shard.Replicas {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(replica.Node)), uint64(replica.Incarnation))
-	}
+	dst = binary.AppendUvarint(appendShard(dst, &m.Shard), uint64(m.Offset))
 	return append(append(dst, m.BatchCounts[:]...), m.Data...), nil
 }
 
 func (m *dataMessage) UnmarshalBinary(data []byte) error {
 	reader := row.Reader{Rest: data}
-	readNumber := func(limit uint64) uint64 {
-		number := reader.ReadUvarint()
-		reader.Failed = reader.Failed || number > limit
-		return min(number, limit)
-	}
-	m.Shard = catalog.Shard{
-		ID: row.ShardID(reader.ReadUvarint()), Group: row.GroupID(readNumber(math.MaxUint16)), Replicas: m.replicaStorage[:0],
-	}
-	m.Offset = uint32(readNumber(math.MaxUint32))
-	for range readNumber(math.MaxUint8) {
-		m.Shard.Replicas = append(m.Shard.Replicas,
-			catalog.Replica{Node: row.NodeID(readNumber(math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
-	}
-	if reader.Failed || len(reader.Rest) < len(m.BatchCounts) {
-		return failure.Errorf(failure.Corrupt, "message of %d bytes has a malformed shard descriptor", len(data))
-	}
-	m.Data = reader.Rest[copy(m.BatchCounts[:], reader.Rest):]
-	return nil
+	m.Shard, m.Offset = readShard(&reader, m.replicaStorage[:0]), uint32(readNumber(&reader, math.MaxUint32))
+	count := copy(m.BatchCounts[:], reader.Rest)
+	m.Data, reader.Failed = reader.Rest[count:], reader.Failed || count < len(m.BatchCounts)
+	return checkReader(&reader, len(data))
 }
 
 func (m *dataMessage) getBatchCount(node row.NodeID) int {
