@@ -25,14 +25,15 @@ func decodeAll(data []byte, read func(*row.Reader)) error {
 }
 
 func (r *scanRequest) AppendBinary(dst []byte) ([]byte, error) {
-	dst = appendUvarints(r.Selection.appendTo(dst), encodeBool(r.Descending), uint64(r.Limit), uint64(r.Budget), encodeBool(r.IsRefusable), uint64(r.RowCount))
-	return r.Rendering.appendTo(dst), nil
+	dst = appendUvarints(r.Selection.appendTo(dst), encodeBool(r.Descending), uint64(r.Limit), uint64(r.Budget), encodeBool(r.IsRefusable))
+	return r.Rendering.appendTo(appendUvarints(dst, uint64(r.RowCount), uint64(r.MinMatchCount))), nil
 }
 
 func (r *scanRequest) UnmarshalBinary(data []byte) error {
 	return decodeAll(data, func(reader *row.Reader) {
 		*r = scanRequest{
-			readSelection(reader), readBool(reader), readInt(reader), time.Duration(reader.ReadUvarint()), readBool(reader), readInt(reader), readRendering(reader),
+			readSelection(reader), readBool(reader), readInt(reader), time.Duration(reader.ReadUvarint()), readBool(reader),
+			readInt(reader), readInt(reader), readRendering(reader),
 		}
 	})
 }

@@ -46,9 +46,7 @@ func (x *execution) planLookupRound(ctx context.Context, remaining row.Range, ro
 		return part.Info.IsPage()
 	})
 	if pagedCount < nodeCount && residentCount < max(minLookupParts, nodeCount) {
-		return x.planThroughPages(ctx, remaining, rowBudget, 1, func(ctx context.Context, pages []*source, _ row.Range) (pageParts, error) {
-			return x.loadCatalogPages(ctx, pages)
-		})
+		return x.planThroughPages(ctx, remaining, rowBudget)
 	}
 	pagedPartWeight := float64(x.getSourceLimit()) / float64(lookupPartsPerNode*nodeCount)
 	planned, err := pagesOnly.selectNearest(remaining, rowBudget, pagedPartWeight, pagesOnly.visitResidentSources)

@@ -48,9 +48,10 @@ type scanRequest struct {
 	Budget     time.Duration
 	// IsRefusable is set in the first round of a new query.
 	IsRefusable bool
-	// RowCount is the number of matches whose rows are returned too, which spares the round trip of a fetch.
-	RowCount  int
-	Rendering rendering
+	// RowCount is the number of matches whose rows are returned too, which spares the round trip of a fetch. A scan with
+	// fewer than MinMatchCount returns none.
+	RowCount, MinMatchCount int
+	Rendering               rendering
 }
 
 // rendering says how a replica writes rows.

@@ -50,7 +50,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 		}
 		// The key after the last row tells whether the query has ended, and where the next page starts.
 		var scanned row.Range
-		if hits, scanned, err = x.scanRound(ctx, planned, hits, limit+1, page); err != nil {
+		if hits, scanned, err = x.scanRound(ctx, planned, planned.keys == remaining, hits, limit+1, page); err != nil {
 			return nil, err
 		}
 		remaining = skipRange(remaining, scanned, descending)
@@ -98,7 +98,8 @@ func (x *execution) newGoneError() error {
 }
 
 // scanRound appends the round's distinct keys to hits until it has limit, and returns the stretch that it covered.
-func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, limit int, page *Page) ([]hit, row.Range, error) {
+// isLast is set if the round reaches the end of the query.
+func (x *execution) scanRound(ctx context.Context, planned round, isLast bool, hits []hit, limit int, page *Page) ([]hit, row.Range, error) {
 	descending, missingCount := x.cursor.Query.Descending, limit-len(hits)
 	if page.Stats.RowsScanned == 0 {
 		// A group's shards get equal shares of its rows, so each needs to find only twice its share of the keys. If
@@ -116,6 +117,9 @@ func (x *execution) scanRound(ctx context.Context, planned round, hits []hit, li
 		// The matches of a node that has every source reach the page, and so do the few of a lookup.
 		if canAvoidFetch && len(sources) == len(planned.sources) {
 			request.RowCount, request.Rendering = rowCount, x.newRendering(address, maxBytes)
+			if !isLast && address != x.Endpoint.Address() {
+				request.MinMatchCount = rowCount // If more rounds follow, one fetch from all nodes at once is faster.
+			}
 		} else if x.isLookup {
 			request.RowCount, request.Rendering = maxLookupRows, x.newRendering(address, maxLookupBytes)
 		}

@@ -81,23 +81,18 @@ func (x *execution) planRound(ctx context.Context, remaining row.Range, rowBudge
 			return planned, err
 		}
 	}
-	return x.planThroughPages(ctx, remaining, rowBudget, 1, func(ctx context.Context, pages []*source, _ row.Range) (pageParts, error) {
-		return x.loadCatalogPages(ctx, pages)
-	})
+	return x.planThroughPages(ctx, remaining, rowBudget)
 }
 
 // planThroughPages first plans with each catalog page as one large source, so that it lists only the pages that the
-// round reaches. In that plan a paged part counts as pagedPartWeight sources.
-func (x *execution) planThroughPages(
-	ctx context.Context, remaining row.Range, rowBudget uint64, pagedPartWeight float64,
-	listParts func(context.Context, []*source, row.Range) (pageParts, error),
-) (round, error) {
-	planned, err := x.selectNearest(remaining, rowBudget, pagedPartWeight, x.visitResidentSources)
+// round reaches.
+func (x *execution) planThroughPages(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
+	planned, err := x.selectNearest(remaining, rowBudget, 1, x.visitResidentSources)
 	if err != nil || !slices.ContainsFunc(planned.sources, (*source).isCatalogPage) {
 		return planned, err
 	}
 	return x.selectNearest(planned.keys, rowBudget, 1, func(isRelevant boundsTest, visit func(*source)) error {
-		return x.visitThroughPages(isRelevant, visit, func(pages []*source) (pageParts, error) { return listParts(ctx, pages, planned.keys) })
+		return x.visitSources(ctx, isRelevant, visit)
 	})
 }
 

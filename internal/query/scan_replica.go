@@ -51,7 +51,10 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 			scan.own.sources[failed.Index] = nil
 			continue
 		}
-		rows := s.renderMatches(ctx, scan.own, result.Matches[:min(len(result.Matches), request.RowCount)], request.Rendering)
+		var rows rowList
+		if rowCount := min(len(result.Matches), request.RowCount); rowCount > 0 && len(result.Matches) >= request.MinMatchCount {
+			rows = s.renderMatches(ctx, scan.own, result.Matches[:rowCount], request.Rendering)
+		}
 		return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
 	}
 	return nil, ctx.Err()
