@@ -26,14 +26,14 @@ func decodeAll(data []byte, read func(*row.Reader)) error {
 
 func (r *scanRequest) AppendBinary(dst []byte) ([]byte, error) {
 	dst = appendUvarints(r.Selection.appendTo(dst), encodeBool(r.Descending), uint64(r.Limit), uint64(r.Budget), encodeBool(r.IsRefusable))
-	return r.Rendering.appendTo(appendUvarints(dst, uint64(r.RowCount), uint64(r.MinMatchCount))), nil
+	return r.Options.appendTo(appendUvarints(dst, uint64(r.RowCount), uint64(r.MinMatchCount))), nil
 }
 
 func (r *scanRequest) UnmarshalBinary(data []byte) error {
 	return decodeAll(data, func(reader *row.Reader) {
 		*r = scanRequest{
 			readSelection(reader), readBool(reader), readInt(reader), time.Duration(reader.ReadUvarint()), readBool(reader),
-			readInt(reader), readInt(reader), readRendering(reader),
+			readInt(reader), readInt(reader), readReplicaOptions(reader),
 		}
 	})
 }
@@ -67,7 +67,7 @@ func (r *fetchRequest) AppendBinary(dst []byte) ([]byte, error) {
 	for _, keys := range r.Keys {
 		dst = keys.appendTo(dst)
 	}
-	return r.Rendering.appendTo(appendUvarints(dst, uint64(r.Class))), nil
+	return r.Options.appendTo(appendUvarints(dst, uint64(r.Class))), nil
 }
 
 func (r *fetchRequest) UnmarshalBinary(data []byte) error {
@@ -76,7 +76,7 @@ func (r *fetchRequest) UnmarshalBinary(data []byte) error {
 		for range r.Sources {
 			r.Keys = append(r.Keys, readKeys(reader))
 		}
-		r.Class, r.Rendering = schedule.Class(reader.ReadUvarint()), readRendering(reader)
+		r.Class, r.Options = schedule.Class(reader.ReadUvarint()), readReplicaOptions(reader)
 	})
 }
 
@@ -145,12 +145,12 @@ func readSources(reader *row.Reader) []sourceName {
 	return names
 }
 
-func (r rendering) appendTo(dst []byte) []byte {
+func (r replicaOptions) appendTo(dst []byte) []byte {
 	return appendUvarints(dst, uint64(r.MaxBytes), encodeBool(r.IsParallel), encodeBool(r.IsCompressed))
 }
 
-func readRendering(reader *row.Reader) rendering {
-	return rendering{readInt(reader), readBool(reader), readBool(reader)}
+func readReplicaOptions(reader *row.Reader) replicaOptions {
+	return replicaOptions{readInt(reader), readBool(reader), readBool(reader)}
 }
 
 func (f sourceFailures) appendTo(dst []byte) []byte {

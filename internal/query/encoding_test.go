@@ -70,10 +70,10 @@ func checkRoundTrip[T any, P interface {
 
 func TestRequestsSurviveEncoding(t *testing.T) {
 	checkRoundTrip(t, func() *scanRequest {
-		return &scanRequest{newTestSelection(), true, 1, 2, false, 3, 5, rendering{4, true, false}}
+		return &scanRequest{newTestSelection(), true, 1, 2, false, 3, 5, replicaOptions{4, true, false}}
 	}, nil)
 	checkRoundTrip(t, func() *fetchRequest {
-		return &fetchRequest{newTestSelection().Sources, []keyList{{newTestKey(2), newTestKey(-1)}, {newTestKey(9)}}, schedule.NewQuery, rendering{4, false, true}}
+		return &fetchRequest{newTestSelection().Sources, []keyList{{newTestKey(2), newTestKey(-1)}, {newTestKey(9)}}, schedule.NewQuery, replicaOptions{4, false, true}}
 	}, nil)
 	expected, decoded := findRequest{newTestSelection(), []keyList{{newTestKey(1)}}}, findRequest{}
 	encoded, _ := rpc.Marshal(expected)

@@ -41,7 +41,7 @@ func (x *execution) fetchTexts(ctx context.Context, hits []hit, maxBytes int, pa
 		for _, requested := range sources {
 			keyCount += len(*indexes[requested])
 		}
-		request := &fetchRequest{Sources: getNames(sources), Class: x.class, Rendering: x.newRendering(address, maxBytes*keyCount/missingCount)}
+		request := &fetchRequest{Sources: getNames(sources), Class: x.class, Options: x.newReplicaOptions(address, maxBytes*keyCount/missingCount)}
 		keys, hitIndexes := make(keyList, 0, keyCount), make([]int32, 0, keyCount)
 		for _, requested := range sources {
 			for _, index := range *indexes[requested] {
@@ -63,12 +63,12 @@ func (x *execution) fetchTexts(ctx context.Context, hits []hit, maxBytes int, pa
 	return err
 }
 
-// newRendering returns the options for the replica at address. A dense query decodes few blocks, and is often read
+// newReplicaOptions returns the options for the replica at address. A dense query decodes few blocks, and is often read
 // ahead, so it keeps to one core. Compression saves time on a network, but not within one host.
-func (x *execution) newRendering(address string, maxBytes int) rendering {
+func (x *execution) newReplicaOptions(address string, maxBytes int) replicaOptions {
 	host, _, _ := net.SplitHostPort(address) // Peer addresses are validated when a node starts.
 	ownHost, _, _ := net.SplitHostPort(x.Endpoint.Address())
-	return rendering{MaxBytes: maxBytes, IsParallel: !x.cursor.IsDense, IsCompressed: host != ownHost}
+	return replicaOptions{MaxBytes: maxBytes, IsParallel: !x.cursor.IsDense, IsCompressed: host != ownHost}
 }
 
 // groupMissingHits returns the sources of the hits without text, in the order of their first such hit, and the

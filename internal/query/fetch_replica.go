@@ -24,7 +24,8 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 		return nil, err
 	}
 	defer s.close()
-	rows, steps := s.renderKeys(ctx, s.openAll(ctx), request.Keys, request.Rendering)
+	s.isParallel = request.Options.IsParallel
+	rows, steps := s.renderKeys(ctx, s.openAll(ctx), request.Keys, request.Options)
 	for _, step := range steps {
 		if step.err != nil {
 			s.recordFailure(step.source, step.err)
@@ -34,7 +35,7 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 }
 
 // renderMatches returns the rows of matches. It omits those of a source that fails, so that a fetch reads them.
-func (s *session) renderMatches(ctx context.Context, own *worker, matches []segment.Match, options rendering) rowList {
+func (s *session) renderMatches(ctx context.Context, own *worker, matches []segment.Match, options replicaOptions) rowList {
 	// offsets holds, for each source, the index of its next row among the rows of all sources.
 	offsets := make([]int, len(s.names)+1)
 	for _, match := range matches {
@@ -67,16 +68,13 @@ type renderStep struct {
 }
 
 // renderKeys returns the rows of keys, which parallels the sources, one source after the other.
-func (s *session) renderKeys(ctx context.Context, own *worker, keys []keyList, options rendering) (rowList, []renderStep) {
+func (s *session) renderKeys(ctx context.Context, own *worker, keys []keyList, options replicaOptions) (rowList, []renderStep) {
 	keyCount := 0
 	for _, sourceKeys := range keys {
 		keyCount += len(sourceKeys)
 	}
 	list := rowList{rows: make([][]byte, keyCount), isCompressed: options.IsCompressed}
-	helperCount := 0
-	if options.IsParallel {
-		helperCount = s.countIdleCores()
-	}
+	helperCount := s.countIdleCores()
 	var steps []renderStep
 	rows := list.rows
 	for index, rest := range keys {

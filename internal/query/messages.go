@@ -51,11 +51,11 @@ type scanRequest struct {
 	// RowCount is the number of matches whose rows are returned too, which spares the round trip of a fetch. A scan with
 	// fewer than MinMatchCount returns none.
 	RowCount, MinMatchCount int
-	Rendering               rendering
+	Options                 replicaOptions
 }
 
-// rendering says how a replica writes rows.
-type rendering struct {
+// replicaOptions says how a replica scans and writes rows.
+type replicaOptions struct {
 	// MaxBytes bounds the rows, but the first key of the first source always yields one.
 	MaxBytes int
 	// IsParallel lets the replica use its idle cores.
@@ -79,9 +79,9 @@ type scanResponse struct {
 type fetchRequest struct {
 	Sources []sourceName
 	// Keys holds the keys to fetch from each source, in page order.
-	Keys      []keyList
-	Class     schedule.Class
-	Rendering rendering
+	Keys    []keyList
+	Class   schedule.Class
+	Options replicaOptions
 }
 
 type fetchResponse struct {

@@ -107,21 +107,21 @@ func (x *execution) scanRound(ctx context.Context, planned round, isLast bool, h
 		missingCount = min(missingCount, 2*missingCount/countParallelShards(planned.sources)+1)
 	}
 	isRefusable := x.isFirstPage() && page.Stats == segment.Stats{}
-	rowCount, maxBytes := limit-1-len(hits), MaxPageBytes-page.GetMemorySize() // The last key is not a row of the page.
+	rowCount, maxBytes := limit-1-len(hits), max(0, MaxPageBytes-page.GetMemorySize()) // The last key is not a row of the page.
 	canAvoidFetch := maxBytes > 0 && x.cursor.Snapshot.Base == nil && (len(hits) == 0 || len(hits[len(hits)-1].text) > 0)
 	replies, err := dispatch(ctx, x.chooseRouting(planned), planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
 		request := &scanRequest{
 			Selection: x.newSelection(sources, planned.keys), Descending: descending, Limit: missingCount,
-			Budget: max(time.Until(x.deadline), minScanBudget), IsRefusable: isRefusable,
+			Budget: max(time.Until(x.deadline), minScanBudget), IsRefusable: isRefusable, Options: x.newReplicaOptions(address, maxBytes),
 		}
 		// The matches of a node that has every source reach the page, and so do the few of a lookup.
 		if canAvoidFetch && len(sources) == len(planned.sources) {
-			request.RowCount, request.Rendering = rowCount, x.newRendering(address, maxBytes)
+			request.RowCount = rowCount
 			if !isLast && address != x.Endpoint.Address() {
 				request.MinMatchCount = rowCount // If more rounds follow, one fetch from all nodes at once is faster.
 			}
 		} else if x.isLookup {
-			request.RowCount, request.Rendering = maxLookupRows, x.newRendering(address, maxLookupBytes)
+			request.RowCount, request.Options.MaxBytes = maxLookupRows, maxLookupBytes
 		}
 		return scanMethod.Call(ctx, x.Endpoint, address, request)
 	})

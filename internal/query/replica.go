@@ -11,8 +11,12 @@ import (
 	"github.com/tovana/tollway/internal/store"
 )
 
-// maxHelperCount bounds the idle cores that one request uses besides its own.
-const maxHelperCount = 7
+const (
+	// maxHelperCount bounds the idle cores that one request uses besides its own.
+	maxHelperCount = 7
+	// minPreparedStepCount is the number of steps from which prompt helpers are worth the CPU time that they cost a quiet node.
+	minPreparedStepCount = 6
+)
 
 // replica answers coordinators' scans and fetches from the node's own files.
 type replica struct {
@@ -45,6 +49,8 @@ type session struct {
 	names    []sourceName
 	handles  []*store.Handle
 	failures sourceFailures
+	// isParallel lets the session use idle cores.
+	isParallel bool
 }
 
 func (r *replica) startSession(ctx context.Context, class schedule.Class, names []sourceName) (*session, error) {
@@ -103,7 +109,13 @@ func (s *session) openAll(ctx context.Context) *worker {
 	return own
 }
 
-func (s *session) countIdleCores() int { return min(s.store.Pool.CountIdleSlots(), maxHelperCount) }
+// countIdleCores returns the number of helpers that the session can have now.
+func (s *session) countIdleCores() int {
+	if !s.isParallel {
+		return 0
+	}
+	return min(s.store.Pool.CountIdleSlots(), maxHelperCount)
+}
 
 // runSteps calls step with the indexes from 0 to stepCount-1, in order, until a call returns false. own shares the
 // steps with up to helperCount helpers, so calls can overlap. It returns all workers.
@@ -120,6 +132,9 @@ func (s *session) runSteps(ctx context.Context, own *worker, helperCount, stepCo
 	if workers[0] = own; len(workers) == 1 {
 		work(own)
 		return workers
+	}
+	if stepCount >= minPreparedStepCount {
+		s.store.Pool.PrepareParallelWork()
 	}
 	slotCtx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup

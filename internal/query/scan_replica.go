@@ -37,9 +37,13 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 		return nil, err
 	}
 	defer s.close()
+	s.isParallel = request.Options.IsParallel
 	scan := &scanJob{s, s.openAll(ctx), deadline, segment.ScanRequest{
 		Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending, Limit: request.Limit,
 	}}
+	if !s.isParallel { // The query is dense, so one scan fills the buffer.
+		scan.request.Buffer = make([]segment.Match, request.Limit)
+	}
 	run := scan.runByRange
 	if segment.IsLookup(expression) {
 		run = scan.runBySource
@@ -53,7 +57,7 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 		}
 		var rows rowList
 		if rowCount := min(len(result.Matches), request.RowCount); rowCount > 0 && len(result.Matches) >= request.MinMatchCount {
-			rows = s.renderMatches(ctx, scan.own, result.Matches[:rowCount], request.Rendering)
+			rows = s.renderMatches(ctx, scan.own, result.Matches[:rowCount], request.Options)
 		}
 		return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
 	}

@@ -12,3 +12,10 @@ func (p *Pool) CountIdleSlots() int {
 	}
 	return p.freeSlots
 }
+
+// PrepareParallelWork lets goroutines that the caller is about to start run at once on other cores.
+func (p *Pool) PrepareParallelWork() {
+	if lowerTimerSlack(); p.OnBusy != nil {
+		p.OnBusy()
+	}
+}
