@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/bufferpool"
@@ -11,10 +10,10 @@ import (
 )
 
 const (
-	// Rows go to buffers of expectedRowBytes for each, up to maxBufferBytes. A buffer is full once less than
+	// Rows go to buffers of expectedRowBytes for each of a worker's share, up to maxBufferBytes. A buffer is full once less than
 	// rowHeadroom is left.
 	expectedRowBytes = 1024
-	maxBufferBytes   = 256 << 10
+	maxBufferBytes   = 512 << 10
 	rowHeadroom      = 2 << 10
 )
 
@@ -89,7 +88,7 @@ func (s *session) renderKeys(ctx context.Context, own *worker, keys []keyList, o
 			rest, rows = rest[count:], rows[count:]
 		}
 	}
-	bufferSize := min(maxBufferBytes, keyCount*expectedRowBytes+rowHeadroom)
+	bufferSize := min(maxBufferBytes, keyCount*expectedRowBytes/(1+helperCount)+rowHeadroom)
 	var byteCount atomic.Int64
 	render := func(w *worker, index int) bool {
 		step, rowIndex := &steps[index], 0
@@ -124,12 +123,14 @@ func (b *rowBuffers) reserveRow(bufferSize int) []byte {
 	return b.free
 }
 
-// commitRow keeps text, the result of appending a row to the reserved slice.
+// commitRow keeps text, the result of appending a row to the reserved slice, and a RowSeparator after it.
 func (b *rowBuffers) commitRow(text []byte) []byte {
+	size := len(text)
+	text = append(text, RowSeparator...)
 	if cap(text) == cap(b.free) {
 		b.free = text[len(text):]
 	} else { // The row has outgrown the buffer.
 		b.buffers = append(b.buffers, text)
 	}
-	return slices.Clip(text)
+	return text[:size]
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"iter"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -17,6 +18,9 @@ const (
 	MaxPageBytes = 16 << 20
 )
 
+// RowSeparator follows each row in the memory to which a replica writes it.
+const RowSeparator = ",\n"
+
 // Query selects rows. Start and End bound the time, in Unix nanoseconds, as [Start, End).
 type Query struct {
 	Filter string
@@ -31,7 +35,7 @@ type Query struct {
 
 // Page is one answer.
 type Page struct {
-	// Rows holds one JSON object per row.
+	// Rows holds one JSON object per row. A caller must not append to one.
 	Rows [][]byte
 	// NextCursor is empty if the query has ended.
 	NextCursor string
@@ -52,6 +56,25 @@ func (p *Page) GetMemorySize() (size int) {
 		size += cap(buffer)
 	}
 	return size
+}
+
+// IterateRuns yields Rows, but those that are adjacent in memory as one slice, with RowSeparator between them.
+func (p *Page) IterateRuns() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for index := 0; index < len(p.Rows); {
+			run := p.Rows[index]
+			for index++; index < len(p.Rows); index++ {
+				start, next := len(run)+len(RowSeparator), p.Rows[index]
+				if start+len(next) > cap(run) || &run[:start+1][start] != &next[0] {
+					break
+				}
+				run = run[:start+len(next)]
+			}
+			if !yield(run) {
+				return
+			}
+		}
+	}
 }
 
 // Release lets later pages reuse the memory of Rows. To call it is optional.

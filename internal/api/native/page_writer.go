@@ -19,14 +19,14 @@ import (
 )
 
 const (
-	// chunkSize is the size of a page's writes. It fits the processor's cache, unlike a copy of the whole page.
+	// chunkSize is the least size of a page's writes. It fits the processor's cache, unlike a copy of the whole page.
 	chunkSize = 128 << 10
 	// minCompressedSize is the size below which a page fits in a few packets.
 	minCompressedSize = 4 << 10
 	// expectedRatio sizes the buffer of a compressed page.
 	expectedRatio = 6
 
-	pageOpening, rowSeparator, rowsClosing = `{"rows":[`, ",\n", "\n],"
+	pageOpening, rowsClosing = `{"rows":[`, "\n],"
 )
 
 var (
@@ -38,16 +38,16 @@ var (
 	}}
 )
 
-// pageBody is a page's rows and its trailer, a JSON object with the other fields.
+// pageBody is a page and its trailer, a JSON object with the fields other than the rows.
 type pageBody struct {
-	rows    [][]byte
+	*query.Page
 	trailer []byte
 }
 
 func (b pageBody) getSize() int {
-	size := len(pageOpening) + len(rowsClosing) + len(b.trailer) - min(1, len(b.rows))
-	for _, encoded := range b.rows {
-		size += len(rowSeparator) + len(encoded)
+	size := len(pageOpening) + len(rowsClosing) + len(b.trailer) - min(1, len(b.Rows))
+	for _, encoded := range b.Rows {
+		size += len(query.RowSeparator) + len(encoded)
 	}
 	return size
 }
@@ -55,13 +55,25 @@ func (b pageBody) getSize() int {
 // writeTo puts each row on a line of its own, so that a client can split the rows without parsing them. A failed
 // write means that the client has disconnected.
 func (b pageBody) writeTo(w io.Writer) {
-	separator := []byte(rowSeparator)
 	_, _ = io.WriteString(w, pageOpening)
-	for index, encoded := range b.rows {
-		_, _ = w.Write(separator[max(0, 1-index):]) // The first row has no comma.
-		_, _ = w.Write(encoded)
+	separator := []byte(query.RowSeparator)
+	prefix := separator[1:] // The first row has no comma.
+	for run := range b.IterateRuns() {
+		_, _ = w.Write(prefix)
+		_, _ = w.Write(run)
+		prefix = separator
 	}
 	_, _ = io.WriteString(w, rowsClosing+string(b.trailer[1:])+"\n")
+}
+
+// chunkWriter collects small writes, and does not copy those that exceed a chunk.
+type chunkWriter struct{ *bufio.Writer }
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	if len(data) > chunkSize {
+		_ = w.Flush() // The write returns the same error.
+	}
+	return w.Writer.Write(data)
 }
 
 func (s *Server) writePage(w http.ResponseWriter, r *http.Request, page *query.Page, duration time.Duration) error {
@@ -70,7 +82,7 @@ func (s *Server) writePage(w http.ResponseWriter, r *http.Request, page *query.P
 	if err != nil {
 		return err
 	}
-	body := pageBody{page.Rows, trailer}
+	body := pageBody{page, trailer}
 	size := body.getSize()
 	w.Header().Set("Vary", "Accept-Encoding")
 	if size >= minCompressedSize && acceptsZstd(r.Header) {
@@ -91,7 +103,7 @@ func (s *Server) writePage(w http.ResponseWriter, r *http.Request, page *query.P
 	defer chunkWriters.Put(chunks)
 	chunks.Reset(w)
 	defer chunks.Reset(nil)
-	body.writeTo(chunks)
+	body.writeTo(chunkWriter{chunks})
 	_ = chunks.Flush()
 	return nil
 }
