@@ -15,9 +15,6 @@ const (
 	maxCoverageSources = 100
 	// denseRatio is the most rows that a dense page scans for each that it returns.
 	denseRatio = 5
-	// A lookup gets up to maxLookupRows rows, and about maxLookupBytes, from each node with the keys.
-	maxLookupRows  = 64
-	maxLookupBytes = 256 << 10
 )
 
 // hit is a matching key and a source that holds its row.
@@ -95,78 +92,6 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 func (x *execution) newGoneError() error {
 	return failure.Errorf(failure.Gone, "the cursor needs rows from %s, but retention has passed them; the floor is %s",
 		row.AppendTime(nil, x.cursor.Remaining.Low.Time), row.AppendTime(nil, x.floor))
-}
-
-// scanRound appends the round's distinct keys to hits until it has limit, and returns the stretch that it covered.
-// isLast is set if the round reaches the end of the query.
-func (x *execution) scanRound(ctx context.Context, planned round, isLast bool, hits []hit, limit int, page *Page) ([]hit, row.Range, error) {
-	descending, missingCount := x.cursor.Query.Descending, limit-len(hits)
-	if page.Stats.RowsScanned == 0 {
-		// A group's shards get equal shares of its rows, so each needs to find only twice its share of the keys. If
-		// that is too few, the next round asks for all.
-		missingCount = min(missingCount, 2*missingCount/countParallelShards(planned.sources)+1)
-	}
-	isRefusable := x.isFirstPage() && page.Stats == segment.Stats{}
-	rowCount, maxBytes := limit-1-len(hits), max(0, MaxPageBytes-page.GetMemorySize()) // The last key is not a row of the page.
-	canAvoidFetch := maxBytes > 0 && x.cursor.Snapshot.Base == nil && (len(hits) == 0 || len(hits[len(hits)-1].text) > 0)
-	replies, err := dispatch(ctx, x.chooseRouting(planned), planned.sources, func(ctx context.Context, address string, sources []*source) (*scanResponse, error) {
-		request := &scanRequest{
-			Selection: x.newSelection(sources, planned.keys), Descending: descending, Limit: missingCount,
-			Budget: max(time.Until(x.deadline), minScanBudget), IsRefusable: isRefusable, Options: x.newReplicaOptions(address, maxBytes),
-		}
-		// The matches of a node that has every source reach the page, and so do the few of a lookup.
-		if canAvoidFetch && len(sources) == len(planned.sources) {
-			request.RowCount = rowCount
-			if !isLast && address != x.Endpoint.Address() {
-				request.MinMatchCount = rowCount // If more rounds follow, one fetch from all nodes at once is faster.
-			}
-		} else if x.isLookup {
-			request.RowCount, request.Options.MaxBytes = maxLookupRows, maxLookupBytes
-		}
-		return scanMethod.Call(ctx, x.Endpoint, address, request)
-	})
-	if err != nil {
-		return nil, row.Range{}, err
-	}
-	// Only the stretch that every replica finished is complete.
-	scanned := planned.keys
-	for _, received := range replies {
-		page.Stats.Add(received.response.Stats)
-		page.buffers = append(page.buffers, received.response.Rows.buffers...)
-		x.isStarved = x.isStarved || received.response.IsStarved
-		scanned = excludeRemaining(scanned, received.response.Remaining, descending)
-	}
-	earlierCount := len(hits)
-	if hits, err = mergeMatches(replies, scanned, descending, hits, limit); err == nil && x.cursor.Snapshot.Base != nil {
-		return x.dropDeliveredHits(ctx, hits, earlierCount, scanned, limit)
-	}
-	return hits, scanned, err
-}
-
-// chooseRouting returns the execution by whose hints the replicas of a round are ranked. A first page reads this
-// node's own copies if they are all that the round needs, which spares its round trips and the transfer of rows.
-func (x *execution) chooseRouting(planned round) *execution {
-	copysets := x.generation.Copysets
-	if !x.isFirstPage() || slices.ContainsFunc(planned.sources, func(needed *source) bool {
-		return needed.part == nil || !slices.Contains(copysets[needed.part.Copyset].Nodes, x.Self)
-	}) {
-		return x
-	}
-	local := *x
-	local.cursor.IsDense = true
-	return &local
-}
-
-// countParallelShards returns the greatest number of unsealed shards that one group has in sources, and at least 1.
-func countParallelShards(sources []*source) int {
-	counts, greatest := map[row.GroupID]int{}, 1
-	for _, candidate := range sources {
-		if candidate.shard != nil && candidate.shard.Seal == nil {
-			counts[candidate.Group]++
-			greatest = max(greatest, counts[candidate.Group])
-		}
-	}
-	return greatest
 }
 
 func (x *execution) newSelection(sources []*source, keys row.Range) selection {

@@ -30,11 +30,13 @@ type source struct {
 	shard *catalog.Shard
 	// listedIn is the catalog page that lists part, or nil.
 	listedIn *catalog.Part
+	// journal is that of shard.
+	journal *catalog.Journal
 }
 
 func newPartSource(group row.GroupID, part, listedIn *catalog.Part) *source {
 	summary := &part.Info.Summary
-	return &source{sourceName{Group: group, Part: part.ID, Info: &part.Info}, summary.MinTime, summary.MaxTime, summary.RowCount, part, nil, listedIn}
+	return &source{sourceName{Group: group, Part: part.ID, Info: &part.Info}, summary.MinTime, summary.MaxTime, summary.RowCount, part, nil, listedIn, nil}
 }
 
 func (s *source) isCatalogPage() bool { return s.part != nil && s.Info.IsPage() }
@@ -217,6 +219,7 @@ func (v *sourceVisitor) visitGeneration() error {
 					return err
 				}
 				if prefix != nil && isRelevant(prefix.minTime, prefix.maxTime) && !snapshot.IsInBase(row.Position{Shard: shard.ID, Offset: prefix.Length - 1}) {
+					prefix.journal = journal
 					v.visit(prefix)
 				}
 			}

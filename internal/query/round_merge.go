@@ -1,0 +1,145 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// Each node is first asked for shareMargin times its expected share of the keys, and for at least minShare.
+	shareMargin = 2
+	minShare    = 32
+	// maxDensityRatio separates the parts that hold most rows of their time from those of late rows.
+	maxDensityRatio = 4
+)
+
+// roundMerge finds the first keys of a round. It asks each node for a share of them, and then only the nodes that
+// stopped too early for more, so that no key is scanned twice.
+type roundMerge struct {
+	round
+	descending bool
+	deadline   time.Time
+	// scan reads a stretch, with a limit on the keys of each node that depends on its sources. Calls can overlap.
+	scan    func(stretch round, getLimit func([]*source) int) ([]reply[*scanResponse], error)
+	replies []reply[*scanResponse]
+}
+
+// run appends distinct keys to hits until it has limit, and returns the stretch in which they are all.
+func (m *roundMerge) run(hits []hit, limit int) ([]hit, row.Range, error) {
+	earlierCount := len(hits)
+	// latest holds the last reply for each source.
+	latest, err := m.scan(m.round, newShareFunc(m.sources, limit-earlierCount))
+	for err == nil {
+		m.replies = append(m.replies, latest...)
+		if hits, err = mergeMatches(m.replies, m.keys, m.descending, hits[:earlierCount], limit); err != nil {
+			break
+		}
+		if len(hits) == limit { // Keys that are still unknown can only move the last one forward.
+			m.keys = resumeAt(m.keys, hits[limit-1].key, !m.descending)
+		}
+		scanned, unfinished := m.keys, m.listUnfinished(latest)
+		if len(unfinished) == 0 || time.Now().After(m.deadline) {
+			for _, rest := range unfinished {
+				scanned = excludeRemaining(scanned, rest.keys, m.descending)
+			}
+			return hits[:earlierCount+countHitsIn(hits[earlierCount:], scanned)], scanned, nil
+		}
+		latest, err = m.refill(unfinished, hits, earlierCount, limit)
+	}
+	return nil, row.Range{}, err
+}
+
+// listUnfinished returns, for each reply that stopped within m.keys, the stretch and the sources that it has left.
+func (m *roundMerge) listUnfinished(replies []reply[*scanResponse]) (unfinished []round) {
+	for _, received := range replies {
+		rest := received.response.Remaining
+		if keys := stopAt(rest, getEnd(m.keys, m.descending), m.descending); !rest.IsEmpty() && !keys.IsEmpty() {
+			unfinished = append(unfinished, round{keys, slices.DeleteFunc(slices.Clone(received.sources), func(served *source) bool {
+				return served == nil || !keys.OverlapsTimes(served.minTime, served.maxTime)
+			})})
+		}
+	}
+	return unfinished
+}
+
+// refill scans the unfinished stretches concurrently.
+func (m *roundMerge) refill(unfinished []round, hits []hit, earlierCount, limit int) ([]reply[*scanResponse], error) {
+	replies := make([][]reply[*scanResponse], len(unfinished))
+	var scans errgroup.Group
+	for index, rest := range unfinished {
+		passed := stopAt(m.keys, getEnd(rest.keys, !m.descending), m.descending)
+		keyCount := limit - earlierCount - countHitsIn(hits[earlierCount:], passed)
+		if len(hits) < limit { // No key bounds the stretch yet.
+			keyCount = getShare(keyCount, 1/float64(len(unfinished)))
+		}
+		scans.Go(func() (err error) {
+			replies[index], err = m.scan(rest, func([]*source) int { return keyCount })
+			return err
+		})
+	}
+	err := scans.Wait()
+	return slices.Concat(replies...), err
+}
+
+// countHitsIn returns the number of hits in keys, which starts no later than the first of them.
+func countHitsIn(hits []hit, keys row.Range) int {
+	return sort.Search(len(hits), func(index int) bool { return !keys.Contains(hits[index].key) })
+}
+
+func getShare(keyCount int, fraction float64) int {
+	return min(keyCount, max(minShare, int(math.Ceil(shareMargin*fraction*float64(keyCount)))))
+}
+
+// newShareFunc returns a function that gives the number of keys, of keyCount, for a node with some of sources.
+func newShareFunc(sources []*source, keyCount int) func([]*source) int {
+	shardFraction, partFraction := 1/float64(countParallelShards(sources)), 1/float64(countParallelParts(sources))
+	return func(owned []*source) int {
+		fraction := float64(len(owned)) / float64(len(sources))
+		for _, candidate := range owned {
+			if candidate.shard != nil {
+				fraction = max(fraction, shardFraction)
+			} else {
+				fraction = max(fraction, partFraction)
+			}
+		}
+		return getShare(keyCount, fraction)
+	}
+}
+
+// countParallelShards returns the greatest number of shards that one window has in sources, and at least 1.
+func countParallelShards(sources []*source) int {
+	counts, greatest := map[*catalog.Journal]int{}, 1
+	for _, candidate := range sources {
+		if candidate.shard != nil {
+			counts[candidate.journal]++
+			greatest = max(greatest, counts[candidate.journal])
+		}
+	}
+	return greatest
+}
+
+// countParallelParts returns the number of parts of similar density that overlap the middle of the densest, and at least 1.
+func countParallelParts(sources []*source) int {
+	getDensity := func(s *source) float64 { return float64(s.rowCount) / (1 + float64(uint64(s.maxTime-s.minTime))) }
+	var greatest float64
+	var middle int64
+	for _, candidate := range sources {
+		if density := getDensity(candidate); candidate.part != nil && density > greatest {
+			greatest, middle = density, candidate.minTime/2+candidate.maxTime/2
+		}
+	}
+	count := 0
+	for _, candidate := range sources {
+		if candidate.part != nil && candidate.minTime <= middle && middle <= candidate.maxTime && maxDensityRatio*getDensity(candidate) >= greatest {
+			count++
+		}
+	}
+	return max(1, count)
+}

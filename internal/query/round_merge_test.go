@@ -1,0 +1,131 @@
+package query
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
+)
+
+// fakeShards serves each of its sources from a node of its own.
+type fakeShards struct {
+	sources    []*source
+	matches    map[*source][]segment.Match
+	descending bool
+
+	mutex               sync.Mutex
+	keyCount, callCount int
+}
+
+// newFakeShards spreads the times below rowCount over the shards of one window, in batches of up to maxBatchRows. Every
+// twentieth batch has a second copy.
+func newFakeShards(random *rand.Rand, shardCount, rowCount, maxBatchRows int, descending bool) *fakeShards {
+	f, journal := &fakeShards{matches: map[*source][]segment.Match{}, descending: descending}, new(catalog.Journal)
+	for range shardCount {
+		f.sources = append(f.sources, &source{minTime: math.MinInt64, maxTime: math.MaxInt64, shard: new(catalog.Shard), journal: journal})
+	}
+	for end := 0; end < rowCount; {
+		start := end
+		end = min(rowCount, start+1+random.IntN(maxBatchRows))
+		for _, index := range random.Perm(shardCount)[:min(shardCount, 1+random.IntN(20)/19)] {
+			for time := start; time < end; time++ {
+				match := segment.Match{Key: row.Key{Time: int64(time)}, Position: row.Position{Shard: row.ShardID(index)}}
+				f.matches[f.sources[index]] = append(f.matches[f.sources[index]], match)
+			}
+		}
+	}
+	for _, matches := range f.matches {
+		if descending {
+			slices.Reverse(matches)
+		}
+	}
+	return f
+}
+
+func (f *fakeShards) scan(stretch round, getLimit func([]*source) int) (replies []reply[*scanResponse], _ error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, shard := range stretch.sources {
+		response := &scanResponse{Matches: slices.DeleteFunc(slices.Clone(f.matches[shard]), func(match segment.Match) bool { return !stretch.keys.Contains(match.Key) })}
+		if limit := getLimit([]*source{shard}); len(response.Matches) > limit {
+			response.Matches, response.Remaining = response.Matches[:limit], resumeAt(stretch.keys, response.Matches[limit].Key, f.descending)
+		}
+		f.keyCount, f.callCount = f.keyCount+len(response.Matches), f.callCount+1
+		replies = append(replies, reply[*scanResponse]{[]*source{shard}, response})
+	}
+	return replies, nil
+}
+
+// readPage expects a round to give consecutive times, and all of them in the stretch that it reports.
+func (f *fakeShards) readPage(t *testing.T, rowCount, limit int, deadline time.Time) (hitCount int) {
+	t.Helper()
+	merge := roundMerge{round: round{row.FullRange(), f.sources}, descending: f.descending, deadline: deadline, scan: f.scan}
+	hits, scanned, err := merge.run(nil, limit)
+	if err != nil || len(hits) == 0 {
+		t.Fatalf("round has %d hits and the error %v", len(hits), err)
+	}
+	for index := range rowCount {
+		key := row.Key{Time: int64(index)}
+		if f.descending {
+			key.Time = int64(rowCount - 1 - index)
+		}
+		if isHit := index < len(hits); scanned.Contains(key) != isHit || isHit && hits[index].key != key {
+			t.Fatalf("row %d, with key %+v, contradicts the %d hits in %+v", index, key, len(hits), scanned)
+		}
+	}
+	return len(hits)
+}
+
+func TestRoundFindsTheFirstKeysOfUnevenShards(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		rowCount, limit := 1+random.IntN(3000), 1+random.IntN(1500)
+		shards := newFakeShards(random, 1+random.IntN(20), rowCount, 1<<random.IntN(11), random.IntN(2) == 0)
+		if hitCount := shards.readPage(t, rowCount, limit, time.Now().Add(time.Hour)); hitCount != min(limit, rowCount) {
+			t.Fatalf("round has %d hits, expected %d", hitCount, min(limit, rowCount))
+		}
+		shards.readPage(t, rowCount, limit, time.Time{})
+	}
+}
+
+func TestRoundScansFewKeysOfManyShards(t *testing.T) {
+	const shardCount, rowCount, limit, pageCount = 15, 30_000, 1000, 20
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, maxBatchRows := range []int{1, 100, 1000} {
+		keyCount, callCount := 0, 0
+		for range pageCount {
+			shards := newFakeShards(random, shardCount, rowCount, maxBatchRows, true)
+			shards.readPage(t, rowCount, limit, time.Now().Add(time.Hour))
+			keyCount, callCount = keyCount+shards.keyCount, callCount+shards.callCount
+		}
+		t.Logf("batches of up to %d rows: %d keys and %.1f calls per page", maxBatchRows, keyCount/pageCount, float64(callCount)/pageCount)
+		if keyCount > 5*limit*pageCount || 2*callCount > 3*shardCount*pageCount {
+			t.Errorf("batches of up to %d rows: %d pages took %d keys and %d calls", maxBatchRows, pageCount, keyCount, callCount)
+		}
+	}
+}
+
+func TestShareFollowsTheOverlapOfDenseParts(t *testing.T) {
+	newPart := func(minTime, maxTime int64) *source {
+		return &source{minTime: minTime, maxTime: maxTime, rowCount: 1000, part: new(catalog.Part)}
+	}
+	sources := []*source{newPart(0, 10), newPart(11, 21)}
+	for range 8 {
+		sources = append(sources, newPart(-1000, 20)) // Late rows.
+	}
+	if share := newShareFunc(sources, 1000)(sources[:1]); share != 1000 {
+		t.Errorf("the only dense part of its time has a share of %d keys, expected all 1000", share)
+	}
+	for range 9 {
+		sources = append(sources, newPart(0, 10))
+	}
+	if share := newShareFunc(sources, 1000)(sources[:1]); share != 200 {
+		t.Errorf("one of 10 parallel parts has a share of %d keys, expected 200", share)
+	}
+}
