@@ -63,4 +63,65 @@ The last is kept because a lookup no longer evicts 1.3 MB. The smaller gains are
 - **A first page from the local copy of a part:** the newest 1,000 rows took 4.3 instead of 5.5 ms on three nodes. Not kept: it
   helps only where the coordinator is a replica, and the reference mix had a first page p99 of 177 against 81 ms (one noisy run).
 
-Not tried: decoding a sparse page's blocks in parallel, splitting templates on first use, and huge pages for the heap.
+Not tried in this pass: decoding a sparse page's blocks in parallel, splitting templates on first use, and huge pages for the heap.
+
+## Second pass: the first read of a block
+
+The problem: a cold page with a word filter opens 6 to 97 blocks, and missed its target against VictoriaLogs, as did an export. The
+format was released by then, so only readers and the writer's choices could change.
+
+Figures are median CPU times over one part of a 500,000-row workload, with an empty cache and the file in the page cache. The two
+binaries ran on one core at the same time, so that they share this VM's noise of up to 2×. A ratio still varies by about 4%.
+The harness was a temporary variant of `BenchmarkJSONPage` and `BenchmarkCount`.
+
+Before, a block of 4,096 logs cost 80 µs for its header, 150 µs for its body, 65 µs for its other 12 columns, and once per part 130 µs
+for a dictionary of 1,800 origins. **Caching a block costs as much as decoding it** while the heap grows: header and body took
+240 kB, and a page fault takes 3.3 µs here.
+
+| All changes together; time as a share of the old, three runs | Logs | Reference mix |
+| --- | --- | --- |
+| Fetch one row of each of 25 blocks | 0.90–0.94 | 0.94–0.96 |
+| Trace ID | 0.80–0.84 | 0.90–0.94 |
+| Newest 1,000 rows | **0.94–1.07** | 0.95–0.97 |
+| Page of a word in 1 of 18 rows; in 1 of 157 | 0.79–0.82; 0.82–0.92 | |
+| Page of a word in one service | 0.77–0.81 | 0.89–0.96 |
+| Substring count; regex count | 0.82–0.84; 0.86–0.91 | |
+| Fetch 100,000 adjacent rows | 0.83–0.86 | 0.83–0.88 |
+| Fetch a service's logs from a journal | 0.71–0.78 | |
+
+End to end, on a busy machine, only the counts and the export moved in most runs. Three alternating pairs of `scripts/compare.sh --rows
+3000000` gave 446k, 475k and 510k exported rows per CPU-second before, and 457k, 542k and 511k after. A substring count took 280, 280 and
+220 CPU-ms before, and 190, 170 and 210 after. The latency of pages and lookups, and two pairs of runs of the reference mix, differed by
+less than the noise. Rendering is only a third of an export's CPU.
+
+| Change | Measure | Gain by itself |
+| --- | --- | --- |
+| Find terminators and markers 64 bytes at a time, not by a call each; pieces of 8 instead of 16 bytes | Page of a rare word; its allocation | 5%; 9% |
+| Header loops without calls, and 8 narrow numbers per load | Substring count | 3%, within the noise |
+| SSE2 search for a fragment | Substring count; page of a word | 6%; 1–3% |
+| Test all origins once per dictionary, and skip a predicate that all satisfy | | Not measured alone |
+| No Huffman table unless it saves 128 bytes | Open a column of numbers, µs, one run each; size | 9.7 to 5.3; 0.35% more. In pages, within the noise |
+| JSON of 128 rows, one field at a time | 100,000 adjacent rows; sparse pages | 13–18%; 2–5% |
+| Search a column of IDs as bytes, and start searches at 16 entries per row instead of 4 | Trace ID, logs and reference mix | 11%, 5% |
+| Evaluate words, substrings and regexes after other operands | A regex before a service, reference mix | 30%; none for logs or for words |
+| Load 32 journal rows ahead of rendering | Fetch from a journal of logs | 17–22% |
+| A literal of the template proves a word or substring, with no expansion | Page of a common word; of a rare one | 10%; 1% |
+
+Loading ahead had failed for [journal scans](read-path.md#failures). Here it has loops of its own, short enough for the processor to
+overlap their misses; 128 rows gained no more than 32.
+
+### Failures of the second pass
+
+- **We expected a few large fixed costs, and found none.** The largest item of a cold page is zstd, at 8 to 22%. The rest is bound
+  by the number of instructions: the compiler's loop for one JSON value had about 100, many of them spills and bounds checks.
+- **Two passes over verdicts**, the first without calls: from 3% faster to 9% slower. Removed.
+- **A table of four decimal digits** instead of multiplications: nothing in an export, and sparse pages 7 to 12% slower. Removed.
+- **One load instead of two for a template's field**, and **an inlined `CutBytes` for journal rows:** 0 to 5%, and 2 to 3%. Removed.
+- **A branch for narrow fields in `getBits`** put it over the inlining budget, and gained nothing. Removed.
+- **Loading the templates of 128 rows ahead:** 0 to 7% in an export that alternates between 60 parts. Removed.
+- **Huge pages** took 19.5 µs per 4 KiB to fault in on this VM, against 3.3.
+- **One read for all columns of a block** was not built. The smallest column takes 2.4 µs with its read and hash, and most of the
+  reads' time is the copy.
+
+Not tried: decoding times and indexes only after a row matches, which helps only blocks without a match, and assembling the rows of
+`Verify` and of merges one field at a time. That assembly is 40% of `Verify`, and 2% of a busy group's CPU.
