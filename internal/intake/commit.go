@@ -107,7 +107,9 @@ func (c *commit) appendTo(shard *catalog.Shard) outcome {
 	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded, c.batch.requestShards...)
 	if err == nil {
 		c.writer.getHealth(shard).commitCount.Add(1)
-		c.writer.latency.AddSample(time.Since(startTime) - c.getTransferTime())
+		latency := time.Since(startTime)
+		c.writer.latency.AddSample(latency - c.getTransferTime())
+		c.writer.latencyFloor.addSample(latency)
 	}
 	return outcome{shard, err}
 }

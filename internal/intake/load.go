@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -10,12 +11,45 @@ import (
 const (
 	// slowLatency is the typical latency of a commit above which the promised p99 of 50 ms is out of reach.
 	slowLatency = 30 * time.Millisecond
+	// Commits queue for the network or the disks if they typically take over congestedLatency, and over congestionFactor
+	// times as long as the fastest one. That is forgotten after one to two floorPeriods.
+	congestedLatency = 100 * time.Millisecond
+	congestionFactor = 8
+	floorPeriod      = 10 * time.Minute
 	// minRateInterval keeps one request between two close samples from looking like a burst.
 	minRateInterval = 250 * time.Millisecond
 )
 
 // IsSlow reports whether this writer's latest commits were slow over all shards.
 func (w *Writer) IsSlow() bool { return w.latency.GetTypical() > slowLatency }
+
+// IsCongested reports whether this writer's latest commits were far slower than its disks and links are when idle.
+func (w *Writer) IsCongested() bool {
+	typical := w.latency.GetTypical()
+	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor()
+}
+
+// latencyFloor is the least latency of the current and the previous floorPeriod.
+type latencyFloor struct {
+	mutex             sync.Mutex
+	startTime         time.Time
+	current, previous time.Duration
+}
+
+func (f *latencyFloor) addSample(latency time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(f.startTime) > floorPeriod {
+		f.startTime, f.previous, f.current = time.Now(), cmp.Or(f.current, latency), latency
+	}
+	f.current = min(f.current, latency)
+}
+
+func (f *latencyFloor) getFloor() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return min(f.current, f.previous)
+}
 
 // rateMeter counts the rows that clients offer to each group. Unlike the committed rows, they show the demand on a
 // group whose shards are saturated.

@@ -53,9 +53,10 @@ type Writer struct {
 	hedgeBudget   hedgeBudget
 	offered       rateMeter
 	latency       journal.LatencyEstimate // of one attempt
-	sequencers    sync.Map                // row.NodeID to *sequencerHealth
-	requests      sync.Pool               // of *row.Request
-	commits       sync.Pool               // of *commit
+	latencyFloor  latencyFloor
+	sequencers    sync.Map  // row.NodeID to *sequencerHealth
+	requests      sync.Pool // of *row.Request
+	commits       sync.Pool // of *commit
 
 	appendSeconds                                            prometheus.Histogram
 	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter

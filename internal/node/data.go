@@ -84,7 +84,9 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 		Writer: writer,
 		Engine: query.NewEngine(query.Config{
 			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Pool: pool, Self: self.Node, CoreCount: n.CoreCount,
-			IsIntakeStarved: func() bool { return writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation() },
+			IsIntakeStarved: func() bool {
+				return writer.IsCongested() || writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation()
+			},
 		}),
 	})
 

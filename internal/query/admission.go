@@ -17,7 +17,7 @@ const (
 	overloadWeight = 8
 	// admissionTimeout is how long a new query waits for a slot before it is refused.
 	admissionTimeout = 250 * time.Millisecond
-	// throttledQueryRate is the number of new queries per second that a whole cluster admits while intake lacks CPU.
+	// throttledQueryRate is the number of new queries per second that a whole cluster admits while intake is starved.
 	throttledQueryRate = 30
 )
 
@@ -39,7 +39,7 @@ func (a *admission) throttleQuery(ctx context.Context, nodeCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if a.throttle.SetLimit(throttledQueryRate / rate.Limit(nodeCount)); a.throttle.Wait(ctx) != nil {
-		return failure.Errorf(failure.Overloaded, "appends are short of CPU, so the cluster admits only %d new queries per second", throttledQueryRate)
+		return failure.Errorf(failure.Overloaded, "appends are slow, so the cluster admits only %d new queries per second", throttledQueryRate)
 	}
 	return nil
 }

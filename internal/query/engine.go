@@ -22,7 +22,7 @@ import (
 const (
 	// pageBudget is the time after which a scan returns a short page with its progress.
 	pageBudget = 800 * time.Millisecond
-	// maxScanDeferral bounds how long the next page of a long scan waits while intake lacks CPU.
+	// maxScanDeferral bounds how long the next page of a long scan waits while intake is starved.
 	maxScanDeferral = 10 * time.Second
 	// roundTimeout bounds the wait for one round of calls to replicas.
 	roundTimeout = 30 * time.Second
@@ -40,7 +40,7 @@ type Config struct {
 	Self     row.NodeID
 	// CoreCount scales the number of pages that run at once.
 	CoreCount int
-	// IsIntakeStarved reports whether appends are slow for lack of CPU. Few new queries are then admitted.
+	// IsIntakeStarved reports whether appends are slow for lack of CPU, network or disk capacity. Few new queries are then admitted.
 	IsIntakeStarved func() bool
 }
 

@@ -1,0 +1,32 @@
+package intake
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCongestionIsRelativeToTheFastestCommit(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		for _, step := range []struct {
+			name               string
+			pause, syncLatency time.Duration
+			isCongested        bool
+		}{
+			{"disks that were always slow", 0, 150 * time.Millisecond, false},
+			{"fast disks", 0, time.Millisecond, false},
+			{"a moderate slowdown", 0, 50 * time.Millisecond, false},
+			{"a large slowdown", 0, 150 * time.Millisecond, true},
+			{"the slowdown in the next period", floorPeriod, 150 * time.Millisecond, true},
+			{"a lasting slowdown", floorPeriod, 150 * time.Millisecond, false},
+		} {
+			f.setSyncLatency(step.syncLatency)
+			time.Sleep(step.pause)
+			for range 100 {
+				f.appendRows("0")
+			}
+			if isCongested := f.writer.IsCongested(); isCongested != step.isCongested {
+				f.Errorf("%s: IsCongested is %t, expected %t", step.name, isCongested, step.isCongested)
+			}
+		}
+	})
+}
