@@ -13,9 +13,9 @@ func (p *Pool) CountIdleSlots() int {
 	return p.freeSlots
 }
 
-// PrepareParallelWork lets goroutines that the caller is about to start run at once on other cores.
+// PrepareParallelWork calls OnBusy, so that goroutines that the caller is about to start have processors.
 func (p *Pool) PrepareParallelWork() {
-	if lowerTimerSlack(); p.OnBusy != nil {
+	if p.OnBusy != nil {
 		p.OnBusy()
 	}
 }
