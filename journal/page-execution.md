@@ -106,5 +106,72 @@ Slices were not timed alone. They follow rows instead of blocks because late par
 because pages of 14 to 19 blocks remained among the slowest.
 
 Caching a block's columns on its ninth sparse fetch instead of its second was built, but its one run overloaded the machine and
-showed nothing. Not tried: scanning a part's blocks in parallel, which is most of a first page with a word, and scanning while the
-leader is read. At about 0.5 ms, the latter would not close the gap of 1 to 2 ms to the targets against the peer.
+showed nothing. The slices have since moved to the replica; see below.
+
+## The first page's timeline
+
+First pages missed their targets against the peer. Timestamps in the client and all nodes gave these medians, in ms, for the newest
+1,000 of 10 million rows on three nodes. The VM was shared, and a page took 8.0 ms there against 4.6 on a dedicated one.
+
+| Request and its parsing | Snapshot | Scan | Its round trip | Fetch | Its round trip | Response and its parsing |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.9 | 1.3 | 0.7 | 0.7 | 1.6 | 1.4 | 1.3 |
+
+Under a third was reading rows. Each hop between threads of idle processes cost 0.2 to 0.4 ms. The earlier estimate, that a scan
+during the leader read would gain too little, was wrong.
+
+Restarting one cluster with each binary in turn was useless: one binary varied by 2×. So two clusters with the same rows ran at once
+on the same four cores, took turns for each query, and swapped their data directories between runs. A cell is the median latency with
+the change over that without it, for each run of 24 to 80 queries. In the first five lines, all else is the final code.
+
+| Change | Newest | With a word | Trace ID |
+| --- | --- | --- | --- |
+| Read on a predicted snapshot while it is confirmed | 0.77, 0.85, 0.83 | 0.85, 0.94, 0.81 | 0.80, 0.75, 0.85 |
+| A first page reads local copies if it needs no others | 0.90, 0.75, 0.68 | 0.72, 0.86, 0.74 | 0.82, 0.78, 0.88 |
+| The replica divides a scan and a fetch among idle cores, against one core | 1.08, 0.89, 1.01 | 0.78, 0.82, 0.74 | 0.91, 0.82, 0.86 |
+| Rows with the keys, without local copies | 0.80, 1.00, 0.95 | 0.91, 1.08, 0.88 | 1.04, 0.97, 0.92 |
+| S2 over loopback, without local copies; **used only between hosts** | 1.14, 1.19 | 0.93, 1.17 | 1.02, 1.00 |
+| A short timer slack for threads that run goroutines | 0.93, 1.05 | 0.85, 0.89 | 0.99, 0.92 |
+| All processors for a quiet node as soon as helpers start | 0.98, 0.95 | 0.86, 0.99 | 0.93, 0.89 |
+| One lock per fetch in the row cache, instead of one per row | 0.97, 0.97 | 0.87, 0.83 | 1.00, 0.94 |
+| `runtime.Gosched` after each `go`; **dropped** | 1.06, 1.09 | 1.10, 0.99 | 1.04, 0.94 |
+
+- **Prediction.** A result counts only if the confirmed generation and frontiers equal the predicted ones, so the snapshot is the
+  same as without it. Only empty shards can be predicted; a group with intake waits for its frontiers, and saves one round trip of
+  two. A node does not predict after a miss or on an overloaded machine, where slow leader reads would make misses common.
+- **Local copies** are used only if they spare every call. A group with intake always needs a journal's indexed follower, so its parts
+  still have one cache.
+- **Idle cores.** The coordinator's slices cost up to 8 calls per node and split blocks in the middle. The replica splits at block
+  bounds, and takes no slot that another task could use. It scans in waves sized by the density so far, because each scan has a fixed
+  cost and a dense page needs no helper.
+- **Timer slack.** At first, helpers gained nothing: they started exactly 1 ms late. A Go thread sleeps 3 µs before it steals a
+  goroutine that has just become runnable, the node's slack stretched that to 1 ms, and no other thread is woken meanwhile. The same
+  delay followed every contended mutex. The kernel's placement of threads was the first, wrong, guess.
+
+**The reference mix gained nothing over loopback**, since all its groups have intake and most rounds need several nodes. In one
+simultaneous pair of 5 nodes at 16,000 rows/s and 10 queries/s, the first four changes together gave medians of 10.4 against 10.5 ms for
+a first page, and took 55.4 against 53.9 µs of CPU per row. The short slack and the early processors took 57.1 against 53.9 and 56.3
+against 54.9 µs, so the processors are now requested only for six steps or more.
+
+## Bytes and calls between machines
+
+Between machines, a response of 700 KB took 12 ms and one of 100 KB 3.7 ms, and CBOR was 9% of a busy group's CPU time. Rows now
+cross hosts in S2, a client can ask for zstd, and scans and fetches have binary encodings. **None of these three was timed alone** on such a network.
+
+A round used to discard the keys beyond the node that stopped first, and the next one asked every node for all missing keys. Rows arrive
+in batches, so one of 15 shards usually exceeds its share. A round now keeps all replies, takes the last needed key of their union as a
+bound, and asks only the nodes that stopped before it. These are counts for a page of 1,000 in the model of `TestRoundScansFewKeysOfManyShards`:
+
+| Rows per batch | Keys before | After | Calls before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 2,010 | 2,010 | 15 | 15 |
+| 1 to 100 | 9,145 | 2,148 | 29 | 18 |
+| 1 to 1,000 | 13,975 | 4,143 | 30 | 22 |
+
+Not built: rows with the keys from the node that probably fills the page. The coordinator cannot tell that node, because late rows
+widen every journal's bounds, and a wrong guess costs a whole page of JSON.
+
+## Export
+
+Copying rows into 128 KiB chunks was 8% of an export's CPU time. A replica now writes the separator after each row, so that adjacent
+rows go to the socket as they lie. Two simultaneous pairs gave 539k against 500k, and 507k against 476k, rows per CPU-second.
