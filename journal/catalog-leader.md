@@ -20,7 +20,8 @@ first pages of an empty group. For 2,700 nodes, the voters are processes, and th
 | 2,700 nodes, idle leader | | 36, 29 | |
 | The same with 2,000 reads/s | 94% of the reads failed | 83, 77 | No read failed. |
 
-So 2,700 nodes with three times the reads exceed half a core on this machine. Followers could merge the reads, at the price of a hop.
+A last run of 900 nodes, with the changes below and a cheaper transport, had 10% idle, 35% with the reads, and 0.7% on a relay.
+2,700 nodes with three times the reads exceed half a core on this machine. Followers could merge the reads, at the price of a hop.
 While the 2,700 nodes joined, 125 and 377 suspicions proved false.
 
 Voters also get no shard, build or copy unless no other node is as fit. That was not measured by itself. Clients should not send to them either.
@@ -51,4 +52,4 @@ as soon as a call was 150 ms late. It now asks two followers, which hold the cal
 A leader that hears from under half of the nodes also suspects none before 10 s of silence.
 
 The election timeout stays. With 900 processes and before the held calls, the slowest read took 0.71 s after a SIGKILL of the leader and 0.67 s after a
-SIGSTOP, so a longer timeout would miss the target of 1 s.
+SIGSTOP. With them it took 0.81 s after a SIGSTOP, so a longer timeout would miss the target of 1 s.
