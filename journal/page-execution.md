@@ -148,6 +148,17 @@ the change over that without it, for each run of 24 to 80 queries. In the first 
   goroutine that has just become runnable, the node's slack stretched that to 1 ms, and no other thread is woken meanwhile. The same
   delay followed every contended mutex. The kernel's placement of threads was the first, wrong, guess.
 
+With the faster decoders of the same period, three alternating runs on a dedicated VM, without the peer, gave these medians in ms. The
+host was slow during the second run before the changes.
+
+| | Newest | With a word | Trace ID |
+| --- | --- | --- | --- |
+| Before | 5.8, 10.3, 4.1 | 10.7, 33.8, 12.5 | 5.0, 11.0, 4.6 |
+| After | 3.8, 2.6, 2.9 | 7.7, 6.0, 8.1 | 3.3, 2.7, 2.7 |
+| Needed for the target | 2.9 | 5, **missed** | 2.5, **missed** |
+
+What remains is HTTP and the client, which took about 2 ms on the shared VM, and the decoding of cold blocks.
+
 **The reference mix gained nothing over loopback**, since all its groups have intake and most rounds need several nodes. In one
 simultaneous pair of 5 nodes at 16,000 rows/s and 10 queries/s, the first four changes together gave medians of 10.4 against 10.5 ms for
 a first page, and took 55.4 against 53.9 µs of CPU per row. The short slack and the early processors took 57.1 against 53.9 and 56.3
