@@ -19,20 +19,8 @@ const (
 
 // IsMachineOverloaded reports whether threads have recently waited so long for a core that appends are at risk.
 func (p *Pool) IsMachineOverloaded() bool {
-	// A pool without tasks has no other samples. A yield keeps its Go processor, so concurrent ones would take them all.
-	if p.samplingMutex.TryLock() {
-		if p.isIdle() {
-			p.yieldCore()
-		}
-		p.samplingMutex.Unlock()
-	}
+	p.yieldCore() // A pool without tasks has no other samples.
 	return time.Duration(p.yieldNanoseconds.Load()) > overloadedYieldTime
-}
-
-func (p *Pool) isIdle() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.freeSlots == p.slotCount
 }
 
 // yieldCore lets other threads run, and returns for how long they did. A concurrent call may overwrite its sample.

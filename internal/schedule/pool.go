@@ -56,7 +56,6 @@ type Pool struct {
 	yieldThread func()
 	// yieldNanoseconds is the moving average of the time that yieldThread takes.
 	yieldNanoseconds atomic.Int64
-	samplingMutex    sync.Mutex // held during a yield outside a task
 }
 
 // Task holds a slot of a Pool. One goroutine uses it.

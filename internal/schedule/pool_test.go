@@ -189,17 +189,3 @@ func TestMachineIsOverloadedOnlyWhileYieldsStaySlow(t *testing.T) {
 		}
 	})
 }
-
-func TestOverloadCheckYieldsOnlyInAnIdlePool(t *testing.T) {
-	pool, yieldCount := NewPool(2), 0
-	pool.yieldThread = func() {
-		if yieldCount++; yieldCount == 1 {
-			pool.IsMachineOverloaded() // It stands for a concurrent call.
-		}
-	}
-	pool.IsMachineOverloaded()
-	defer mustStart(t, pool, NewQuery).Finish()
-	if pool.IsMachineOverloaded(); yieldCount != 1 {
-		t.Errorf("%d yields, expected 1", yieldCount)
-	}
-}
