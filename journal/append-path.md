@@ -114,6 +114,59 @@ With both changes, `scripts/compare.sh --batch-rows 100 --rows 5000000` gave 107
 At 100 rows the profile with builds is then: build and verification 26%, syncs and file writes 14%, the scheduler 13%,
 sockets 12%, decoding 6% and S2 3%.
 
+## Thread wake-ups of a quiet node
+
+On 24 nodes with `--cores 1` that share 6 cores, at 60,000 rows/s of the reference mix, a request took 133 system calls and
+65 context switches: 39 `futex`, 28 `epoll_pwait`, 25 `read`, 14 `nanosleep`, 12 `write`, 7 `pwrite` and 3 syncs. The scheduler and
+its monitor were 30% of the CPU time. The same cluster with no load used 0.4 cores, or 6.6 µs of each row's cost.
+
+Each pair below ran at the same time on the same cores of a busy shared VM, so only its ratio counts. "Fleet" is 8 such nodes at
+20,000 rows/s, and "closed loop" is 3 nodes with 100-row requests. Cells are µs of CPU per row, with and without the change.
+
+| Change | Load | With | Without | Outcome |
+| --- | --- | --- | --- | --- |
+| **One Go processor below a quarter of a core** | Fleet, with `GOMAXPROCS` fixed at 1 | 32.2, 23.4, 23.0 | 39.4, 30.9, 32.2 | Kept. Raising the count for builds gave back 7% in one run. |
+| **Two processors per used core** | Closed loop, fixed at 2 | 9.6, 11.9, 11.3 | 11.1, 13.2, 13.3 | Kept. The median latency rose by 7%. |
+| **Raw socket calls** | Fleet | 28.0, 19.4, 23.4 | 29.3, 20.9, 23.9 | Kept. They now cover HTTP too, and save 6 context switches. |
+| [A delayed third copy](alternatives/delayed-third-copy.patch) | Fleet | 28.0, 19.4, 23.4 | 29.4, 20.8, 24.4 | Not kept; see below. |
+| The same | Closed loop | 9.7, 13.2, 12.0 | 10.0, 13.5, 12.4 | |
+| Replicate on the connection's reader | Closed loop | 15.9, 14.0, 14.6 | 13.6, 12.0, 12.1 | Worse: syncs per request rose from 1.2 to 1.8. |
+| No checkpoint | Closed loop | 13.2, 11.7, 11.8 | 13.6, 12.0, 12.1 | 3% does not pay for undetected damage. |
+| `GOGC=400` | Closed loop | 11.6, 10.4, 11.7 | 11.8, 10.7, 12.2 | Not kept for 3%. |
+| The kernel's own time slice | Closed loop | 12.0, 10.3, 12.0 | 11.8, 10.7, 12.2 | No gain. |
+| `DecodeAll` for zstd bodies, µs per 110 KB | One core | 109, 102, 113 | 107, 89, 111 | The pooled stream is as fast. |
+
+`schedule.AdjustProcessors` samples the process's CPU time. A scan or build that computes for 1 ms restores all processors at
+once, which answers the earlier objection to a single one. With one processor a hand-over wakes no thread, so handlers on the
+reader have little left to save. Frontier calls have a binary encoding now, and socket calls allocate nothing; neither was timed alone.
+
+The result on a dedicated VM, alternately, before and after the three changes:
+
+| | Before | After |
+| --- | --- | --- |
+| 24 nodes on 6 cores for 42 s, µs per row | 26.8, 20.3, 21.1 | 18.6, 18.6, 18.7 |
+| Their append p99, ms | 15.5, 8.3, 8.6 | 9.1, 9.3, 9.5 |
+| `scripts/latency.sh --duration 17s` on 30 nodes, µs per row | 28.8, 27.3, 24.9 | 24.9, 21.3, 22.6 |
+| Their append p99, ms | 9.4, 8.6, 8.0 | 9.9, 8.6, 9.3 |
+
+Both "after" builds also had the short timer slack below, which cost 0 to 2%. The runs omit the builds of their last windows.
+`scripts/compare.sh --batch-rows 100 --rows 5000000` gave 1.58, 1.58 and 1.64 times the peer on a shared VM, so 2 is still missed.
+Its profile is flat: builds 22%, the scheduler 20% before the second change, file writes and syncs 15%, sockets 12% and HTTP 7%.
+
+**The delayed third copy** sends records to the second follower after 250 ms or 256 KiB, before a frontier, or after 8 ms
+without a commit. Syncs per request fell from 3.3 to 2.6. A gain of a quarter was expected, but timers replace the wake-ups that
+it saves on a quiet shard. It leaves acknowledged rows on two disks for longer, and one fault test would have to change.
+
+**Shared frontier rounds** were not built. Only one coordinator's queries can share a round, and at 22 queries/s per node and
+5 ms per round, about one in ten overlaps another. It would also wait for the next round.
+
+## Ten times the rows
+
+With requests of 1,000 rows, `scripts/compare.sh` gave 143k rows per CPU-second at 10 million rows and 102k at 100 million, one
+run each under `perf`. The difference is real: relative to OTLP decoding, whose cost per row is fixed, the total rose by half.
+It is compaction, which the short run never reaches. `mergeParts` alone is 17% of the long run, and its parts are verified and
+stored again. Only parts under 8 MiB are rewritten, at most three times, so the cost per row is bounded.
+
 ## Connections
 
 A writer sends a group's batches to one primary shard, chosen by its node ID, and dials the hedge shard only when it needs

@@ -71,6 +71,24 @@ were refused, and the largest resident size was 963 of 1,024 MiB.
 | 1 | 23.6, 6.2, 6.6 | 31.8, 11.0, 9.1 |
 | 2 | 13.7, 6.2, 5.2 | 16.1, 7.5, 8.8 |
 
+## Two attempts that did not help
+
+On a dedicated VM, four `scripts/isolation.sh --duration 25s --flood-start 7s` ran side by side, three times. The table omits the
+first round of the older builds, in which the host was busy. The quiet p99 was 5 to 21 ms, so twice that is still mostly missed.
+
+| Build | Flooded p99, ms | Scans completed |
+| --- | --- | --- |
+| A fixed number of Go processors | 30.1, 24.1, 17.2, 16.2 | 168, 438, 516, 718 |
+| [An adaptive number](append-path.md), and a short timer slack | 20.6, 20.1, 18.8, 12.4 | 149, 115, 396, 294 |
+| The same, and no yield for the overload check in a busy pool | 20.8, 23.3, 23.1, 24.0, 29.2, 23.1 | 181, 193, 194, 176, 660, 506 |
+| The same, without the short slack | 19.5, 24.1, 30.4, 21.6, 22.8, 23.9 | 403, 541, 419, 281, 894, 881 |
+
+- An execution trace showed each new query holding a Go processor during its `sched_yield`, for 4 ms in 92 cases in 6 s. Removing
+  those yields gained nothing. The trace also has collections in 4.5% of the time, with assists of up to 17 ms, which remain.
+- The timer slack of 1 ms also stretches the runtime's 3 µs sleep before it steals a goroutine.
+  [`alternatives/monitor-timer-slack.patch`](alternatives/monitor-timer-slack.patch) leaves it to the monitor thread. A newest page took
+  3.5, 3.8 and 3.7 ms against 4.2, 3.6 and 4.1 ms, but a flooded node completed about half as many scans.
+
 ## A low-priority child process
 
 [`alternatives/child-process.sh`](alternatives/child-process.sh) is its best case: on each core, one process takes the appends

@@ -60,3 +60,11 @@ One core, 200 B, the same runs, with one mechanism disabled at a time.
 
 In these runs each received payload was a fresh allocation, because decoders may keep it. Large payloads have since moved to
 pooled buffers, and this comparison was not repeated. Recovery from a partition was tested on `memnet` only.
+
+## Memory of clients' requests
+
+gRPC buffers and decompresses a whole message before a handler can see its size, and has no deadline for it. Slots that each
+assume 64 MiB would let three stalled clients block all others, and so would a reservation of the declared size. The handler
+therefore reads gRPC's transport stream itself, through methods outside its stable API, and shares the HTTP code: buffers count
+against a budget as they grow, and one request at a time may exceed it, which prevents a deadlock. The stream window is a static
+64 KiB, since a dynamic one lets each waiting call buffer 16 MiB. A larger message needs one more round trip, and one per MiB.
