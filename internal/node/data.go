@@ -79,16 +79,14 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	background.Go(func() { n.waitUntilReady(backgroundCtx, self, files, logger) })
 	admin.Verifier{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
 	backup.Server{Member: n.member, Store: files, Journals: n.journals}.Register(frontend.mux)
-	frontend.activate(&native.Server{
-		Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare),
-		Writer: writer,
-		Engine: query.NewEngine(query.Config{
-			Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Pool: pool, Self: self.Node, CoreCount: n.CoreCount,
-			IsIntakeStarved: func() bool {
-				return writer.IsCongested() || writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation()
-			},
-		}),
+	engine := query.NewEngine(query.Config{
+		Endpoint: n.endpoint, Member: n.member, Journals: n.journals, Pool: pool, Self: self.Node, CoreCount: n.CoreCount,
+		IsIntakeStarved: func() bool {
+			return writer.IsCongested() || writer.IsSlow() && n.CheckSaturation != nil && n.CheckSaturation()
+		},
 	})
+	engine.ServeForwardedQueries()
+	frontend.activate(&native.Server{Member: n.member, MaxResponseBytes: n.getMemoryShare(responseShare), Writer: writer, Engine: engine})
 
 	if _, err := n.member.WaitUntil(ctx, func(generation *catalog.Generation) bool {
 		current := generation.GetNode(self.Node)

@@ -58,12 +58,14 @@ type Count struct {
 
 // CountQuery counts the rows of a new snapshot.
 func (e *Engine) CountQuery(ctx context.Context, query Query, breakdown Breakdown) (*Count, error) {
-	return runQuery(ctx, e, query, breakdown.countRows)
+	result, err := e.submitTask(ctx, task{Query: &query, Breakdown: &breakdown})
+	return result.getCount(err)
 }
 
 // CountCursor counts all rows of a cursor's query and snapshot, including those of earlier pages.
 func (e *Engine) CountCursor(ctx context.Context, encodedCursor string, breakdown Breakdown) (*Count, error) {
-	return runCursor(ctx, e, encodedCursor, breakdown.countRows)
+	result, err := e.submitTask(ctx, task{Cursor: encodedCursor, Breakdown: &breakdown})
+	return result.getCount(err)
 }
 
 func (b Breakdown) getStart(time int64) int64 {

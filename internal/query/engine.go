@@ -82,18 +82,19 @@ type execution struct {
 	isLookup bool
 }
 
-func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {
-	if err := e.validateQuery(&query); err != nil {
-		return nil, err
+// acceptQuery validates a client's new query, and applies the cluster's throttle to it.
+func (e *Engine) acceptQuery(ctx context.Context, query *Query) error {
+	if err := e.validateQuery(query); err != nil || !e.IsIntakeStarved() {
+		return err
 	}
+	return e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes))
+}
+
+// runQuery reads a query that acceptQuery has passed.
+func runQuery[T any](ctx context.Context, e *Engine, query Query, read func(context.Context, *execution) (*T, error)) (*T, error) {
 	token, err := e.takeToken(&query)
 	if err != nil {
 		return nil, err
-	}
-	if e.IsIntakeStarved() {
-		if err := e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes)); err != nil {
-			return nil, err
-		}
 	}
 	isOverloaded := e.Pool.IsMachineOverloaded()
 	release, err := e.admission.admitQuery(ctx, isOverloaded)

@@ -111,6 +111,11 @@ type SourceCoverage struct {
 
 // Start takes a snapshot and returns its first page.
 func (e *Engine) Start(ctx context.Context, query Query, limit int) (*Page, error) {
+	result, err := e.submitTask(ctx, task{Query: &query, Limit: limit})
+	return result.getPage(err)
+}
+
+func (e *Engine) readFirstPage(ctx context.Context, query Query, limit int) (*Page, error) {
 	page, err := runQuery(ctx, e, query, func(ctx context.Context, run *execution) (*Page, error) { return run.readPage(ctx, limit) })
 	if err == nil {
 		e.prefetcher.recordCursor(page.NextCursor, limit, false)
@@ -120,7 +125,8 @@ func (e *Engine) Start(ctx context.Context, query Query, limit int) (*Page, erro
 
 // Continue returns the page that starts at a cursor.
 func (e *Engine) Continue(ctx context.Context, encodedCursor string, limit int) (*Page, error) {
-	return e.prefetcher.continueQuery(ctx, encodedCursor, limit)
+	result, err := e.submitTask(ctx, task{Cursor: encodedCursor, Limit: limit})
+	return result.getPage(err)
 }
 
 // ContinueRetained is Continue for a client that cannot handle Gone. It skips the rows that retention has passed.

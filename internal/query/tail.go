@@ -28,6 +28,9 @@ func (e *Engine) StartTail(ctx context.Context, query Query) (*Page, error) {
 	if query.Descending {
 		return nil, failure.Errorf(failure.InvalidRequest, `order is "desc", but a tail only ascends`)
 	}
+	if err := e.acceptQuery(ctx, &query); err != nil {
+		return nil, err
+	}
 	return runQuery(ctx, e, query, func(ctx context.Context, x *execution) (*Page, error) {
 		x.cursor.Kind, x.cursor.Remaining = tailCursor, row.Range{}
 		return x.readTailPage(ctx, 1)
@@ -60,6 +63,9 @@ func (e *Engine) ContinueTail(ctx context.Context, encodedCursor string, limit i
 func (e *Engine) advanceTail(ctx context.Context, previous cursor, limit int) (*Page, error) {
 	if !previous.Remaining.IsEmpty() {
 		return resumeCursor(ctx, e, previous, func(ctx context.Context, x *execution) (*Page, error) { return x.readTailPage(ctx, limit) })
+	}
+	if err := e.acceptQuery(ctx, &previous.Query); err != nil {
+		return nil, err
 	}
 	return runQuery(ctx, e, previous.Query, func(ctx context.Context, x *execution) (*Page, error) {
 		if baseTime := previous.Floor + int64(x.generation.Settings.Retention); baseTime < x.floor {

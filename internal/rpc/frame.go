@@ -17,7 +17,7 @@ const MaxMessageSize = 320 << 20
 
 const (
 	magic           = "TWRP"
-	protocolVersion = 1
+	protocolVersion = 2
 	preambleSize    = len(magic) + 2
 	headerSize      = 18
 	// A payload's buffer starts at no more than initialPayloadSize, and grows by payloadGrowthFactor each time that

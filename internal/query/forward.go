@@ -1,0 +1,139 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/rpc"
+)
+
+// A query can call hundreds of nodes. If every node of a large cluster coordinated, most calls would need a new
+// connection, and the dials would saturate the network. So consecutive nodes share the last of them as their
+// coordinator. See journal/scale.md.
+const nodesPerCoordinator = 16
+
+var coordinateMethod = rpc.Method[task, answer]{Name: "query.coordinate", Class: rpc.ClassQuery}
+
+// task is a page of Limit rows, or a count if Breakdown is set. It continues Cursor if Query is nil.
+type task struct {
+	Query     *Query
+	Cursor    string
+	Limit     int
+	Breakdown *Breakdown
+}
+
+// answer is the result of a task.
+type answer struct {
+	Page  *Page
+	Count *Count
+}
+
+// answerFields is an answer without its own encoding.
+type answerFields answer
+
+// AppendBinary releases the page.
+func (a *answer) AppendBinary(dst []byte) ([]byte, error) {
+	rows := rowList{isCompressed: true}
+	if page := a.Page; page != nil {
+		rows.rows, rows.buffers, page.Rows, page.buffers = page.Rows, page.buffers, nil, nil
+	}
+	fields, err := rpc.Marshal((*answerFields)(a))
+	return rows.moveTo(row.AppendBytes(dst, fields)), err
+}
+
+// UnmarshalBinary takes ownership of data.
+func (a *answer) UnmarshalBinary(data []byte) error {
+	fields, rest, ok := row.CutBytes(data)
+	if !ok {
+		return errMalformedMessage
+	}
+	if err := rpc.Unmarshal(fields, (*answerFields)(a)); err != nil {
+		return err
+	}
+	return decodeAll(rest, func(reader *row.Reader) {
+		if rows := readRows(reader, data); a.Page != nil {
+			a.Page.Rows, a.Page.buffers = rows.rows, rows.buffers
+		}
+	})
+}
+
+func (a *answer) getPage(err error) (*Page, error) {
+	if err != nil {
+		return nil, err
+	}
+	return a.Page, nil
+}
+
+func (a *answer) getCount(err error) (*Count, error) {
+	if err != nil {
+		return nil, err
+	}
+	return a.Count, nil
+}
+
+// submitTask runs a task at this node's coordinator.
+func (e *Engine) submitTask(ctx context.Context, submitted task) (*answer, error) {
+	if submitted.Query != nil {
+		if err := e.acceptQuery(ctx, submitted.Query); err != nil {
+			return nil, err
+		}
+	}
+	if coordinator := e.selectCoordinator(); coordinator != nil {
+		// The coordinator may be the node that has failed or is cut off.
+		if result, err := e.forwardTask(ctx, coordinator, &submitted); failure.GetCode(err) != failure.Unavailable {
+			return result, err
+		}
+	}
+	return e.runTask(ctx, &submitted)
+}
+
+// selectCoordinator returns nil if this node coordinates.
+func (e *Engine) selectCoordinator() *catalog.Node {
+	generation := e.Member.Current()
+	index, isKnown := generation.FindNode(e.Self)
+	if !generation.IsLarge() || !isKnown {
+		return nil
+	}
+	end := min(index-index%nodesPerCoordinator+nodesPerCoordinator, len(generation.Nodes))
+	for _, node := range slices.Backward(generation.Nodes[index+1 : end]) {
+		if node.State == catalog.NodeUp && !node.Draining && !e.isAvoided(node.ID) {
+			return node
+		}
+	}
+	return nil
+}
+
+// forwardTask waits for as long as the coordinator answers probes.
+func (e *Engine) forwardTask(ctx context.Context, coordinator *catalog.Node, forwarded *task) (*answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(e.stretchDelay(probeInterval), func() {
+		for e.waitUntilSlow(ctx, coordinator.ID, coordinator.PeerAddress) && !e.isAvoided(coordinator.ID) {
+			continue
+		}
+		cancel()
+	}).Stop()
+	return coordinateMethod.Call(ctx, e.Endpoint, coordinator.PeerAddress, forwarded)
+}
+
+// ServeForwardedQueries lets other nodes use this one as their coordinator.
+func (e *Engine) ServeForwardedQueries() { coordinateMethod.Handle(e.Endpoint, e.runTask) }
+
+func (e *Engine) runTask(ctx context.Context, t *task) (result *answer, err error) {
+	result = new(answer)
+	switch {
+	case t.Breakdown != nil && t.Query != nil:
+		result.Count, err = runQuery(ctx, e, *t.Query, t.Breakdown.countRows)
+	case t.Breakdown != nil:
+		result.Count, err = runCursor(ctx, e, t.Cursor, t.Breakdown.countRows)
+	case t.Query != nil:
+		result.Page, err = e.readFirstPage(ctx, *t.Query, t.Limit)
+	default:
+		result.Page, err = e.prefetcher.continueQuery(ctx, t.Cursor, t.Limit)
+	}
+	return result, err
+}
