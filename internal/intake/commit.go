@@ -105,6 +105,7 @@ func (c *commit) getTransferTime() time.Duration {
 func (c *commit) appendTo(shard *catalog.Shard) outcome {
 	startTime := time.Now()
 	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded, c.batch.requestShards...)
+	c.writer.lastAttemptEnd.Store(int64(time.Since(c.writer.startTime)))
 	if err == nil {
 		c.writer.getHealth(shard).commitCount.Add(1)
 		latency := time.Since(startTime)

@@ -16,6 +16,8 @@ const (
 	congestedLatency = 100 * time.Millisecond
 	congestionFactor = 8
 	floorPeriod      = 10 * time.Minute
+	// congestionTimeout is the time without an attempt to commit after which the latest latencies no longer count.
+	congestionTimeout = 2 * time.Second
 	// minRateInterval keeps one request between two close samples from looking like a burst.
 	minRateInterval = 250 * time.Millisecond
 )
@@ -26,7 +28,8 @@ func (w *Writer) IsSlow() bool { return w.latency.GetTypical() > slowLatency }
 // IsCongested reports whether this writer's latest commits were far slower than its disks and links are when idle.
 func (w *Writer) IsCongested() bool {
 	typical := w.latency.GetTypical()
-	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor()
+	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor() &&
+		time.Since(w.startTime)-time.Duration(w.lastAttemptEnd.Load()) < congestionTimeout
 }
 
 // latencyFloor is the least latency of the current and the previous floorPeriod.

@@ -30,3 +30,18 @@ func TestCongestionIsRelativeToTheFastestCommit(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise a node whose clients have left would throttle its queries for ever.
+func TestCongestionEndsWithTheAppends(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.appendRows("0")
+		f.setSyncLatency(150 * time.Millisecond)
+		for range 100 {
+			f.appendRows("0")
+		}
+		wasCongested := f.writer.IsCongested()
+		if time.Sleep(5 * time.Second); !wasCongested || f.writer.IsCongested() {
+			f.Errorf("IsCongested is %t after slow commits and %t after 5 s without one, expected true and false", wasCongested, f.writer.IsCongested())
+		}
+	})
+}

@@ -58,6 +58,10 @@ type Writer struct {
 	requests      sync.Pool // of *row.Request
 	commits       sync.Pool // of *commit
 
+	// lastAttemptEnd is the time.Duration from startTime to the end of the latest attempt, whatever its result.
+	lastAttemptEnd atomic.Int64
+	startTime      time.Time
+
 	appendSeconds                                            prometheus.Histogram
 	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter
 }
@@ -74,6 +78,7 @@ func NewWriter(config Config) *Writer {
 	}
 	return &Writer{
 		Config:        config,
+		startTime:     time.Now(),
 		bytesInFlight: semaphore.NewWeighted(maxBytesInFlight),
 		appendSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "tollway_intake_append_seconds", Help: "Time to decode and commit one successful request.",
