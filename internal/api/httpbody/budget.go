@@ -16,8 +16,9 @@ const (
 )
 
 // Budget bounds the memory of a server's request bodies. A read waits while other bodies use it, and the transport's
-// flow control then stops the client. Buffers count as they grow, so a stalled client holds little more than it has
-// sent. Growing buffers could deadlock, so one request at a time may exceed the budget. The zero value is ready.
+// flow control then stops the client. Buffers count as they grow, so a stalled client holds at most maxGrowthFactor
+// times what it has sent. Growing buffers could deadlock, so one request at a time may exceed the budget. The zero value
+// is ready.
 type Budget struct {
 	requestCount atomic.Uint64
 

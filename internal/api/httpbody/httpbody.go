@@ -20,8 +20,9 @@ const MaxSize = 64 << 20
 
 const (
 	minBufferSize = 16 << 10
-	// maxInitialSize bounds what is allocated for a declared size before any byte has arrived.
-	maxInitialSize           = 4 << 20
+	// Up to maxExpectedSize, a buffer grows by maxGrowthFactor towards the size that is expected. Otherwise it doubles.
+	maxExpectedSize          = 4 << 20
+	maxGrowthFactor          = 8
 	expectedCompressionRatio = 8
 )
 
@@ -44,7 +45,7 @@ func (b *Budget) Read(ctx context.Context, stream io.Reader, declaredSize int64,
 		return nil, nil, errTooLarge
 	}
 	memory := &reservation{budget: b, requestNumber: b.requestCount.Add(1)}
-	if body, err = memory.readAll(ctx, stream, int(declaredSize)); err != nil {
+	if body, err = memory.readAll(ctx, stream, int(declaredSize), UnbudgetedSize); err != nil {
 		// A transport error has no code, so it is Unavailable and the client retries.
 		err = failure.Errorf(failure.GetCode(err), "read request: %w", err)
 	} else if encoding != "" && encoding != "identity" {
@@ -63,7 +64,7 @@ func (r *reservation) decompress(ctx context.Context, encoding string, compresse
 	reader, err := NewDecompressor(encoding, bytes.NewReader(compressed))
 	if err == nil {
 		defer reader.Close()
-		body, err = r.readAll(ctx, reader, expectedCompressionRatio*len(compressed))
+		body, err = r.readAll(ctx, reader, expectedCompressionRatio*len(compressed), maxExpectedSize)
 	}
 	switch {
 	case err == nil:
@@ -76,9 +77,11 @@ func (r *reservation) decompress(ctx context.Context, encoding string, compresse
 	return nil, failure.Errorf(failure.InvalidRequest, "decompress body with Content-Encoding %.64q: %w", encoding, err)
 }
 
-// readAll reads at most MaxSize bytes. Unlike bytes.Buffer, it never grows the buffer beyond that limit.
-func (r *reservation) readAll(ctx context.Context, reader io.Reader, expectedSize int) (data []byte, err error) {
-	for size := min(max(expectedSize+1, minBufferSize), maxInitialSize); err == nil; size = 2 * cap(data) {
+// readAll reads at most MaxSize bytes. Unlike bytes.Buffer, it never grows the buffer beyond that limit. It takes at
+// most maxFirstSize bytes of memory before any byte has arrived.
+func (r *reservation) readAll(ctx context.Context, reader io.Reader, expectedSize, maxFirstSize int) (data []byte, err error) {
+	expectedSize = min(max(expectedSize+1, minBufferSize), maxExpectedSize)
+	for size := min(expectedSize, maxFirstSize); err == nil; size = max(2*cap(data), min(expectedSize, maxGrowthFactor*cap(data))) {
 		if size >= MaxSize {
 			size = MaxSize + 1
 		}

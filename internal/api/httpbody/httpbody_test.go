@@ -98,7 +98,7 @@ func TestReadFailures(t *testing.T) {
 }
 
 func TestBodiesShareABudget(t *testing.T) {
-	plain := make([]byte, maxInitialSize-1)
+	plain := make([]byte, maxExpectedSize-1)
 	for encoding, body := range map[string][]byte{"": plain, "gzip": compress(t, "gzip", plain)} {
 		synctest.Test(t, func(t *testing.T) {
 			server := WithBudget(t.Context())
@@ -118,7 +118,7 @@ func TestBodiesShareABudget(t *testing.T) {
 				for ; err == nil; release, err = read(encoding, bytes.NewReader(body)) {
 					releases = append(releases, release)
 				}
-				if expected := budgetSize / maxInitialSize; len(releases) < expected*3/4 || len(releases) > expected+1 || failure.GetCode(err) != failure.Unavailable {
+				if expected := budgetSize / maxExpectedSize; len(releases) < expected*3/4 || len(releases) > expected+1 || failure.GetCode(err) != failure.Unavailable {
 					t.Fatalf("encoding %q: error %v after %d bodies, expected a timeout after about %d", encoding, err, len(releases), expected)
 				}
 				if release, err = read("", strings.NewReader("row")); err != nil {
@@ -167,4 +167,49 @@ type stalledReader chan struct{}
 func (r stalledReader) Read([]byte) (int, error) {
 	<-r
 	return 0, io.EOF
+}
+
+func TestStalledClientsDoNotDelayOthers(t *testing.T) {
+	for _, sentSize := range []int{0, 100 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var budget Budget
+			resume, sent := make(chan struct{}), make([]byte, sentSize)
+			defer close(resume)
+			for range 200 {
+				go func() {
+					_, _, _ = budget.Read(t.Context(), io.MultiReader(bytes.NewReader(sent), stalledReader(resume), iotest.ErrReader(io.ErrUnexpectedEOF)), MaxSize, "")
+				}()
+			}
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, _, err := budget.Read(ctx, bytes.NewReader(make([]byte, 1<<20)), 1<<20, ""); err != nil {
+				t.Errorf("a body waited for clients that stalled after %d bytes: %v", sentSize, err)
+			}
+		})
+	}
+}
+
+func TestLargestDecompressedBodiesShareABudget(t *testing.T) {
+	small, large := compress(t, "gzip", []byte("row")), compress(t, "gzip", make([]byte, MaxSize))
+	synctest.Test(t, func(t *testing.T) {
+		server := WithBudget(t.Context())
+		expectRead := func(body []byte, expected failure.Code) (release func()) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(server, time.Second)
+			defer cancel()
+			_, release, err := Read(newRequest("gzip", bytes.NewReader(body)).WithContext(ctx))
+			if failure.GetCode(err) != expected {
+				t.Fatalf("error is %v, expected the code %q", err, expected)
+			}
+			return release
+		}
+		expectRead(large[:len(large)-1], failure.InvalidRequest) // A failure returns its share.
+		expectRead(large, "")
+		release := expectRead(large, "")
+		expectRead(large, failure.Unavailable)
+		expectRead(small, "")
+		release()
+		expectRead(large, "")
+	})
 }
