@@ -95,9 +95,14 @@ func (x *extendedRunner) runExport(ctx context.Context, number uint64) error {
 	random, path, query := x.newRandom(streamAudit, number), filepath.Join(directory, "rows.jsonl"), workload.NewFullQuery()
 	sleepUntil(ctx, time.Now().Add(min(age, x.options.Duration)/2))
 	query.Start, query.Descending = time.Now().Add(-age).UnixNano(), number%2 == 1
-	// The end leaves room for rows outside the snapshot, and bounds the files of exports that wait out an outage together.
-	query.End = query.Start + int64(age+age/2)
-	arguments := []string{"export", "--output=" + path, "--start=" + strconv.FormatInt(query.Start, 10), "--end=" + strconv.FormatInt(query.End, 10)}
+	arguments := []string{"export", "--output=" + path, "--start=" + strconv.FormatInt(query.Start, 10)}
+	if x.hasUnboundedExport.CompareAndSwap(false, true) {
+		defer x.hasUnboundedExport.Store(false)
+	} else {
+		// The end leaves room for rows outside the snapshot, and bounds the files of exports that wait out an outage together.
+		query.End = query.Start + int64(age+age/2)
+		arguments = append(arguments, "--end="+strconv.FormatInt(query.End, 10))
+	}
 	if query.Descending {
 		arguments = append(arguments, "--order=desc")
 	}

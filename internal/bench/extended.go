@@ -47,6 +47,8 @@ type extendedRunner struct {
 	*runner
 	// isLoadOver is set once the audit has ended. No row is appended, and no fault is expected, after that.
 	isLoadOver atomic.Bool
+	// hasUnboundedExport is set while an export with no end runs.
+	hasUnboundedExport atomic.Bool
 
 	reportMutex sync.Mutex
 	report      ExtendedReport
