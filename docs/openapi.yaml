@@ -4,8 +4,8 @@ info:
   version: "1"
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
   description: |
-    Every node serves every request. A request body can be compressed with gzip or zstd. A node without secrets speaks
-    plain HTTP and needs no token. Responses can gain fields. The Loki routes are described in loki.md.
+    Every node serves every request. A request body can be compressed with gzip or zstd, and a page is compressed
+    if Accept-Encoding lists zstd. A node without secrets speaks plain HTTP and needs no token. Responses can gain fields. The Loki routes are described in loki.md.
     The CBOR routes under /api/v1/admin/backup and /api/v1/admin/restore are private to the commands of those names.
 servers:
   - url: "{scheme}://{address}"

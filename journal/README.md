@@ -8,6 +8,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Baseline](baseline.md)
 - [Building and verifying Segments](build-path.md)
 - [Reading a busy shard](busy-shard.md)
+- [The catalog leader of a large cluster](catalog-leader.md)
 - [Fourteen days in the catalog](catalog-pages.md)
 - [Chaos runs](chaos.md)
 - [The promise checker](checker.md)
@@ -17,6 +18,8 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [One group at its full rate](hot-group.md)
 - [Isolating intake from queries](intake-isolation.md)
 - [Loki API](loki.md)
+- [Trace lookups in a fleet](lookups.md)
+- [Pages after the loss of a machine](machine-loss.md)
 - [OTLP decoding](otlp-decoding.md)
 - [Overload on machines that run many nodes](overload.md)
 - [Packed columns](packed-columns.md)
@@ -25,6 +28,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Pins and reclaim](pins-and-reclaim.md)
 - [Read path](read-path.md)
 - [Regular expressions and text search](regex.md)
+- [Caching the results of sparse filters](result-cache.md)
 - [Rotation and shard counts](rotation.md)
 - [Row JSON](row-json.md)
 - [Reaching 900 nodes](scale.md)

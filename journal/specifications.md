@@ -81,5 +81,3 @@ node to 3.5 GiB. With a budget for large decompressed HTTP bodies it reaches 1.1
 
 - Raft says that an ID must never be reused. Voters reuse theirs, under the rules in [voter-restart.md](voter-restart.md).
 - OTLP recommends configurable size limits and `BadRequest` details, and allows `RetryInfo`. There are none.
-- Concurrent gRPC messages and uncompressed HTTP bodies are bounded one by one, but not in total, until they reach the
-  writer. gRPC decompresses before it calls the handler, and sets no deadline on a message that stalls.
