@@ -111,6 +111,7 @@ func (c *commit) appendTo(shard *catalog.Shard) outcome {
 		latency := time.Since(startTime)
 		c.writer.latency.AddSample(latency - c.getTransferTime())
 		c.writer.latencyFloor.addSample(latency)
+		c.writer.slowStreak.addSample(latency)
 	}
 	return outcome{shard, err}
 }

@@ -16,6 +16,9 @@ const (
 	congestedLatency = 100 * time.Millisecond
 	congestionFactor = 8
 	floorPeriod      = 10 * time.Minute
+	// Most commits must have been that slow in minSlowPeriods consecutive periods. Those that one stall held end in at most two.
+	slowPeriod     = 500 * time.Millisecond
+	minSlowPeriods = 4
 	// congestionTimeout is the time without an attempt to commit after which the latest latencies no longer count.
 	congestionTimeout = 2 * time.Second
 	// minRateInterval keeps one request between two close samples from looking like a burst.
@@ -28,7 +31,7 @@ func (w *Writer) IsSlow() bool { return w.latency.GetTypical() > slowLatency }
 // IsCongested reports whether this writer's latest commits were far slower than its disks and links are when idle.
 func (w *Writer) IsCongested() bool {
 	typical := w.latency.GetTypical()
-	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor() &&
+	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor() && w.slowStreak.getPeriodCount() >= minSlowPeriods &&
 		time.Since(w.startTime)-time.Duration(w.lastAttemptEnd.Load()) < congestionTimeout
 }
 
@@ -52,6 +55,33 @@ func (f *latencyFloor) getFloor() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return min(f.current, f.previous)
+}
+
+// slowStreak counts the consecutive periods in which most commits took over congestedLatency. A period starts with a
+// commit's end.
+type slowStreak struct {
+	mutex     sync.Mutex
+	startTime time.Time
+	// slowExcess is the number of slow commits of the current period, less that of the others.
+	slowExcess, periodCount int
+}
+
+func (s *slowStreak) addSample(latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.startTime) > slowPeriod {
+		if s.periodCount++; s.slowExcess <= 0 {
+			s.periodCount = 0
+		}
+		s.startTime, s.slowExcess = time.Now(), 0
+	}
+	s.slowExcess += cmp.Compare(latency, congestedLatency)
+}
+
+func (s *slowStreak) getPeriodCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.periodCount
 }
 
 // rateMeter counts the rows that clients offer to each group. Unlike the committed rows, they show the demand on a

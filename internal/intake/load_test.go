@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -42,6 +43,22 @@ func TestCongestionEndsWithTheAppends(t *testing.T) {
 		wasCongested := f.writer.IsCongested()
 		if time.Sleep(5 * time.Second); !wasCongested || f.writer.IsCongested() {
 			f.Errorf("IsCongested is %t after slow commits and %t after 5 s without one, expected true and false", wasCongested, f.writer.IsCongested())
+		}
+	})
+}
+
+// All commits that a pause or a partition held end at once, and say nothing about the next ones.
+func TestOneStallIsNoCongestion(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.appendRows("0")
+		f.setSyncLatency(time.Second)
+		var appends sync.WaitGroup
+		for range 100 {
+			appends.Go(func() { f.appendRows("0") })
+		}
+		appends.Wait()
+		if typical := f.writer.latency.GetTypical(); typical <= congestedLatency || f.writer.IsCongested() {
+			f.Errorf("typical latency is %v and IsCongested is %t, expected over %v and false", typical, f.writer.IsCongested(), congestedLatency)
 		}
 	})
 }

@@ -54,6 +54,7 @@ type Writer struct {
 	offered       rateMeter
 	latency       journal.LatencyEstimate // of one attempt
 	latencyFloor  latencyFloor
+	slowStreak    slowStreak
 	sequencers    sync.Map  // row.NodeID to *sequencerHealth
 	requests      sync.Pool // of *row.Request
 	commits       sync.Pool // of *commit
