@@ -117,14 +117,21 @@ func (r *runner) recordExchange(class Class, scheduled time.Time, latency time.D
 	case isIncomplete:
 		interval.IncompleteCount++
 	case result.status == http.StatusTooManyRequests:
-		interval.RefusedCount++
+		// One refusal shows the cause. More would displace the failures.
+		if interval.RefusedCount++; len(c.failures) == 0 && result.err != nil {
+			c.addFailure(Failure{class, offset.Seconds(), result.err.Error()})
+		}
 	case result.status == http.StatusGone:
 		interval.GoneCount++
 	case result.err != nil:
 		interval.FailedCount++
-		if len(c.failures) < maxFailuresPerClass {
-			c.failures = append(c.failures, Failure{class, offset.Seconds(), result.err.Error()})
-		}
+		c.addFailure(Failure{class, offset.Seconds(), result.err.Error()})
+	}
+}
+
+func (c *classRecorder) addFailure(failure Failure) {
+	if len(c.failures) < maxFailuresPerClass {
+		c.failures = append(c.failures, failure)
 	}
 }
 
