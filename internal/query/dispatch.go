@@ -106,7 +106,10 @@ func dispatch[R response](
 			continue
 		}
 		if ended.err != nil && failure.GetCode(ended.err) == failure.Overloaded {
-			return nil, ended.err // The other replicas have no index of the journals.
+			x.unresponsive.Store(congestedNode(ended.node), time.Now())
+			if slices.ContainsFunc(ended.sources, func(refused *source) bool { return !x.canDivert(states[refused]) }) {
+				return nil, ended.err
+			}
 		}
 		served, failed := make([]*source, len(ended.sources)), []*source(nil)
 		for index, attempted := range ended.sources {
@@ -233,6 +236,9 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 		nodes = pending.shard.GetNodes()
 		nodes = append(nodes[1:], nodes[0])
 	}
+	if len(nodes) > 2 && x.isAvoided(congestedNode(nodes[0])) && !x.isAvoided(congestedNode(nodes[1])) {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
 	nodes = newest.RankReplicas(nodes, preferred)
 	getRank := func(node row.NodeID) int {
 		switch {
@@ -250,12 +256,21 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 	return nodes
 }
 
+// congestedNode is the key under which a node that refused a scan is avoided in favor of the next replica.
+type congestedNode row.NodeID
+
+// canDivert reports whether a source that a congested node has refused has a second replica to try. The last one is
+// spared: for a shard it is the sequencer, which has no index.
+func (e *Engine) canDivert(refused *progress) bool {
+	return len(refused.untried) > 1 && !e.isAvoided(congestedNode(refused.untried[0]))
+}
+
 func (e *Engine) markUnresponsive(node row.NodeID) {
 	e.unresponsive.Store(node, time.Now())
 	e.unresponsive.Store(e.Member.Current().GetNode(node).FailureDomain, time.Now())
 }
 
-// isAvoided reports whether a node ID or a failure domain was unresponsive within avoidanceTime.
+// isAvoided reports whether a node ID, a congestedNode or a failure domain was recorded within avoidanceTime.
 func (e *Engine) isAvoided(nodeOrDomain any) bool {
 	failedAt, ok := e.unresponsive.Load(nodeOrDomain)
 	return ok && time.Since(failedAt.(time.Time)) < avoidanceTime
