@@ -1,20 +1,80 @@
 # The final comparison
 
-Commit `71c9f48` against `baseline` and the peer. [docs/performance.md](../docs/performance.md) has the commands and results.
+[docs/performance.md](../docs/performance.md) has the commands and the current results.
 
-## Method
+## The speed work against the release
+
+Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency and `5747a76` for isolation, because fixes landed in between.
+Each table is from a fresh 32-core VM, on which old and new alternated three times with the same layout of cores. Each commit used its own
+load generator. No run was discarded, and no answer was wrong.
+
+### Efficiency
+
+| | Old | New | Old gain over the peer | New gain |
+| --- | --- | --- | --- | --- |
+| Thousand rows per CPU-second, requests of 1,000 | 156, 186, 212 | 226, 223, 216 | 2.16, 2.46, 2.60 | 2.71, 2.66, 2.58 |
+| The same in the export's run of 5 million rows | 140, 176, 186 | 215, 211, 212 | 2.02, 2.44, 2.35 | 2.60, 2.58, 2.63 |
+| The same, requests of 100 | 84, 89, 98 | 114, 110, 108 | 1.39, 1.45, 1.46 | 1.64, 1.64, 1.55 |
+| Bytes per row | 27.27, 27.19, 27.19 | 27.34, 27.32, 27.34 | 1.61 | 1.60 |
+| Newest, ms | 4.8, 4.4, 4.5 | 3.1, 3.1, 2.7 | 14.7, 13.9, 13.5 | 20.4, 16.3, 21.1 |
+| With a word, ms | 7.1, 9.9, 7.7 | 10.2, 9.2, 5.7 | 13.1, 10.8, 14.1 | 10.4, 11.2, 17.1 |
+| Next page, newest first, ms | 1.01, 0.92, 1.21 | 1.01, 1.02, 0.87 | 53, 71, 65 | 57, 75, 77 |
+| Next page, oldest first, ms | 1.10, 1.17, 0.95 | 1.02, 1.01, 1.08 | 23, 26, 36 | 27, 33, 26 |
+| Trace ID, ms | 4.1, 4.8, 3.3 | 2.9, 2.6, 2.5 | 1.45, 1.29, 1.38 | 2.15, 1.78, 1.77 |
+| The same in 5 million rows, requests of 100 | 3.7, 3.7, 4.0 | 3.3, 2.8, 3.2 | 1.75, 1.32, 1.72 | 1.58, 1.86, 1.98 |
+| Substring, CPU-seconds | 0.65, 0.66, 0.62 | 0.61, 0.50, 0.63 | 2.09, 2.35, 2.50 | 2.59, 2.96, 2.60 |
+| Regex, CPU-seconds | 1.40, 1.51, 1.38 | 1.47, 1.33, 1.29 | 16.6, 16.7, 16.4 | 17.6, 17.8, 17.3 |
+| Export, thousand rows per CPU-second | 707, 690, 636 | 861, 781, 960 | 2.29, 2.46, 2.00 | 2.67, 2.36, 2.98 |
+
+The same `baseline` binary ran beside every run. It ingested 115k, 136k and 149k rows per CPU-second beside the old commit, and 155k, 153k
+and 146k beside the new one. So the machine was slower in the first two old runs, and the gain over the peer is the fairer measure.
+By that measure, the newest rows, the trace ID and requests of 100 rows clearly improved. The word filter and the next page did not.
+
+### Latency on 30 nodes
+
+| p99, ms | Reference: old | New | New, unique filters | Incident: old | New |
+| --- | --- | --- | --- | --- | --- |
+| Append | 14.5, 8.5, 9.1 | 9.1, 8.7, 9.4 | 9.4, 9.2, 9.8 | 14.1, 11.0, 11.4 | 11.7, 23.1, 12.9 |
+| First page | 68, 38, 49 | 35, 33, 35 | 38, 32, 37 | 74, 60, 61 | 40, 45, 45 |
+| Continuation | 31, 17, 18 | 17, 16, 18 | 20, 19, 17 | 32, 19, 20 | 19, 18, 19 |
+| Lookup, 1 h | 78, 50, 84 | 71, 50, 55 | 62, 59, 43 | 59, 42, 39 | 49, 46, 49 |
+| Progress of a scan | 207, 94, 118 | 78, 91, 112 | 139, 82, 117 | 248, 222, 216 | 157, 86, 137 |
+| Slowest first page | 197, 98, 116 | 78, 74, 52 | 56, 70, 57 | 280, 289, 292 | 104, 106, 118 |
+| CPU per row, µs | 41, 30, 32 | 27, 26, 27 | 27, 26, 29 | 39, 33, 35 | 30, 30, 32 |
+
+Unique filters change little, so the gain at this load is not from the cache of filter results. The worst 10 s of the incident's appends had
+a p99 of 12.8, 49.4 and 22.3 ms, against 19.0, 12.1 and 12.7 ms before. Three runs do not tell whether that is a regression.
+
+### Isolation
+
+| | One core: old | New | Two cores: old | New |
+| --- | --- | --- | --- | --- |
+| Quiet append p99, ms | 23.5, 7.0, 7.0 | 7.4, 5.9, 9.1 | 11.9, 6.5, 6.2 | 6.9, 5.7, 7.7 |
+| Flooded append p99, ms | 37.7, 17.9, 14.1 | 14.2, 14.1, 19.8 | 18.9, 7.9, 9.6 | 18.6, 11.0, 16.9 |
+| Scans answered | 342, 522, 474 | 2,342, 3,293, 2,200 | 861, 967, 1,022 | 5,941, 6,473, 4,785 |
+| First pages refused, % | 45, 28, 44 | 28, 12, 17 | 55, 53, 48 | 21, 29, 31 |
+
+On two cores, flooded appends are probably slower: over twice the quiet value in two runs, against none before. The nodes also answer about six
+times as many scans, and the generator's own send lag was 4.4 to 5.6 ms at p99, against 5.4, 1.5 and 2.1 ms. The adaptive number of Go
+processors was not measured by itself, so the cause is open.
+
+## The release against `baseline`
+
+Commit `71c9f48`, against `baseline` and the peer.
+
+### Method
 
 One run of every line with the peer took 8.5 minutes, much of it in the peer's exports and pages. So `baseline` ran without the
 peer, alternately with runs of the final commit and the peer on the same VM. Pages per repetition were cut from 100 to 50, and
 exports ran apart on a shared VM, with one warm sample per run. The one full run of `baseline` with the peer, on a busy machine,
 gave gains of 1.86 for intake, 11.0 and 4.3 for the newest rows, 1.25 for a trace ID, 0.83 for a substring and 1.26 for an export.
 
-## Open findings
+### Findings at that time
 
 - **Requests of 100 rows** gained 1.33, 2.03 and 1.24, on a disk that two other clusters used. [Earlier runs](append-path.md) gave
   1.5 to 1.8. The spread is larger than any change since.
 - **At 100 million rows**, pages and lookups took as long as at 10 million, and counts ten times the CPU. Intake cost 40% more CPU per
-  row. The load average moved between 5 and 100 during those two runs, so that is not attributed; it was not profiled.
+  row. The load average moved between 5 and 100 during those two runs, so that was not attributed. A [later profile](append-path.md#ten-times-the-rows) shows compaction.
 - **The newest rows** of a cold block took 1.1 to 3.2 ms to scan and 1.6 to 5.8 ms to fetch, on a busy machine. With a word, the scan
   of 6 to 97 blocks on one core was usually the larger part.
 - **One first page of the incident took 1.2 s**, 10 to 20 s after the kill. The other two runs had at most 0.2 s. Its cause is unknown.
