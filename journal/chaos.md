@@ -76,3 +76,45 @@ The load kept going to the faulty nodes, so about 10% of requests failed, and th
 
 The last failure was the test's. An export started every 10 s and had no end, so 30 of them waited for the quorum and then each wrote
 minutes of rows, 44 GB in all. An export of the check now ends 5 s after its start. The full disk also cost the report of the 76-minute soak.
+
+## The check of the speed work
+
+The commits after `f46fc21`. Each run had 4 to 12 cores and a disk that other runs shared, and all further checks unless noted.
+No run had a violation or a gap, in 3,142 faults and 499 million rows.
+
+| Commit | Seed | Setup | Faults | Million rows | Notes |
+| --- | --- | --- | --- | --- | --- |
+| `31fb36f` | 101 | 7 nodes, 6 min, catalog pages | 340 | 30.9 | |
+| `31fb36f` | 102 | `quorum`, 300 s | 1 | 84.4 | No failed append; p99 of 919 ms just after the loss, on 4 busy cores |
+| `31fb36f` | 103 | 70 nodes; kills, pauses, partitions, leader loss | 312 | 15.2 | No failure on a healthy node |
+| `3b3f73d`, patched | 104 | 5 nodes, built with `-race` | 222 | 3.5 | No race |
+| `3b3f73d`, patched | 105 | 12 nodes, 60 queries/s | 315 | 32.2 | |
+| `ccf3a07` | 106 | 5 nodes, retention 45 s | 278 | 9.5 | |
+| `7a17619` | 107 | 70 nodes; also splits, restarts, old and empty disks, bit flips | 207 | 12.1 | |
+| `7a17619`, patched | 108 | One group at 40,000 rows/s; snapshots and Loki | 144 | 44.4 | |
+| `600dfe4` | 109 | `single` | 39 | 15.7 | **Failed:** a healthy node refused one poll of a tail |
+| `600dfe4` | 109 | `single`, partitions and pauses; tails | 35 | 8.0 | To find the cause; no refusal |
+| `600dfe4` | 110 | The same with one-way partitions, at 60 queries/s | 31 | 14.5 | **Failed:** one refusal, by the throttle for slow appends |
+| `5747a76` | 109, 110 | The two failed runs, after the fix | 39, 31 | 15.8, 14.5 | No refusal; append p99 at most 22 ms |
+| `5747a76` | 111 | `quorum`, 300 s | 1 | 85.2 | No failed append; p99 at most 31 ms during the loss, and 413 ms just after |
+| `5747a76` | 112 | 70 nodes, as 103 | 372 | 14.7 | No failure on a healthy node; append p99 13 to 48 ms |
+| `5747a76` | 113 | 7 nodes, 6 min, catalog pages | 398 | 42.4 | |
+| `873bd7d` | 114 | 5 nodes, 2 groups, 100 queries/s; no export or backup | 185 | 47.0 | |
+| `4c3b18a` | 115 | 70 nodes, as 103 | 192 | 9.0 | 290 queries failed or were refused on healthy nodes; append p99 was up to 5 s for 30 s |
+
+Run 114 was slow in the same half minute as run 115, on other cores, which suggests the shared machine. That was not confirmed.
+
+Chaos on one machine misses several new paths, so the patched builds forced them: `bufferpool.Put` overwrote each buffer, S2 was on
+within one host, a cluster was large from 9 nodes, and lookups by digest, merged trace filters and standby indexes started at a few parts or runs.
+1,000 new seeds of `TestNative` passed at `7a17619`. Data that `f46fc21` wrote passed `admin verify` at `ccf3a07`, and 18 exports of it were identical in both versions.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| The commits that one partition held ended together, and the recovered node took them for congestion and refused queries. | Seed 110; seed 109 kept no message, so the report now has one | Most commits must be slow in four consecutive periods of 500 ms. |
+| A node whose appends ended while they were slow throttled queries until the next appends. | Review | The signal ends 2 s after the last attempt. |
+| A declared body size reserved 4 MiB at once, so 33 clients that stalled after their headers held every larger append for 2 minutes. | Review | A buffer starts unbudgeted at 64 KiB, and grows at most eightfold. |
+
+Two checks had become weaker and are restored: the largest compressed bodies against the body budget, and exports with no end, of which one now runs at a time.
+
+Still open: clients that stall after sending about 16 MiB in all can fill the body budget until their timeout, and a journal
+index keeps the key of every filter that scanned it, outside its memory budget, until the index is dropped.
