@@ -4,9 +4,9 @@
 
 ## The speed work against the release
 
-Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency and `5747a76` for isolation, because fixes landed in between.
-Each table is from a fresh 32-core VM, on which old and new alternated three times with the same layout of cores. Each commit used its own
-load generator. No run was discarded, and no answer was wrong.
+Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency, `5747a76` for isolation and `4c3b18a` for the load per core,
+because fixes landed in between. Each table is from a fresh 32-core VM, on which old and new alternated three times with the same layout of
+cores. Each commit used its own load generator. No run was discarded, and no answer was wrong.
 
 ### Efficiency
 
@@ -57,6 +57,19 @@ a p99 of 12.8, 49.4 and 22.3 ms, against 19.0, 12.1 and 12.7 ms before. Three ru
 On two cores, flooded appends are probably slower: over twice the quiet value in two runs, against none before. The nodes also answer about six
 times as many scans, and the generator's own send lag was 4.4 to 5.6 ms at p99, against 5.4, 1.5 and 2.1 ms. The adaptive number of Go
 processors was not measured by itself, so the cause is open.
+
+### Load per core
+
+| Rows/s per core | Append p99, ms: old | New | First page: old | New | Continuation: old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,750 | 13.5, 7.1, 7.6 | 8.3, 8.1, 7.8 | 52, 26, 20 | 22, 34, 27 | 25, 14, 20 | 12, 12, 14 |
+| 7,500 | 13.3, 7.2, 7.3 | 8.2, 8.1, 7.9 | 65, 28, 36 | 33, 42, 24 | 36, 13, 14 | 19, 15, 16 |
+| 11,250 | 12.7, 7.1, 7.6 | 7.8, 8.0, 8.1 | 76, 28, 31 | 31, 36, 30 | 31, 14, 17 | 17, 17, 14 |
+| 15,000 | 17.2, 7.6, 8.2 | 8.4, 8.3, 8.2 | 77, 33, 37 | 30, 40, 40 | 41, 28, 21 | 18, 18, 16 |
+
+The first old run was slow at every load, probably because of the host. Against the other two, only continuations at the highest load
+clearly improved, and append p99 is up to 1.2 ms higher. The limit of 7,500 rows/s per core that was reported before came from a VM that ran
+other tests, so most of its rise is not due to the code.
 
 ## The release against `baseline`
 
