@@ -102,7 +102,11 @@ No run had a violation or a gap, in 3,142 faults and 499 million rows.
 | `873bd7d` | 114 | 5 nodes, 2 groups, 100 queries/s; no export or backup | 185 | 47.0 | |
 | `4c3b18a` | 115 | 70 nodes, as 103 | 192 | 9.0 | 290 queries failed or were refused on healthy nodes; append p99 was up to 5 s for 30 s |
 
-Run 114 was slow in the same half minute as run 115, on other cores, which suggests the shared machine. That was not confirmed.
+Run 114 was slow in the same half minute as run 115, on other cores, and so was a soak of `4589b89` on still others, whose append p99 rose from
+14 to 907 ms. `.ci/run` was running then. So the stall was the machine's; its cause was not found.
+
+Nine 2-core VMs ran `873bd7d` for 165 s at 30,000 rows/s, with all further checks, through 4 pauses, 3 partitions and 6 power losses, one of them of all nine.
+The 29 million checked rows, 17 exports and a restored backup had no violation. The load kept going to the faulty nodes, so 2% of appends failed.
 
 Chaos on one machine misses several new paths, so the patched builds forced them: `bufferpool.Put` overwrote each buffer, S2 was on
 within one host, a cluster was large from 9 nodes, and lookups by digest, merged trace filters and standby indexes started at a few parts or runs.

@@ -22,7 +22,21 @@ No run had a wrong answer or a failed append.
   sets the limit. Scans are 54% of the CPU time, spread over predicates, filters and the set-up of each run.
 - Append p99 varies from 0.4 to 1.0 s with the change unrelated. Pages and appends share each VM's tunnel; the cause was not isolated.
 
-## Considered, not built
+## Second attempt
+
+The same VMs and load, with `--zstd`, for 60 to 90 s. The latency targets are still missed.
+
+| Change | Append p99 | First page p50, p99 | Continuation p50, p99 | First pages refused |
+| --- | --- | --- | --- | --- |
+| [Result cache](result-cache.md), compressed pages, binary messages | 93 ms | 165, 1,041 | 109, 715 | 15% |
+| [Merge with refill](page-execution.md), dense blocks remembered; two runs | 41, 45 | 76, 710; 83, 727 | 43, 322; 48, 538 | 4.2%, 3.7% |
+| A refused scan goes to the second follower; alternating with those | 44, 49 | 75, 420; 82, 397 | 44, 198; 49, 213 | 0.23%, 0.09% |
+| Without that, and with filters that never repeat | 44 | 266, 1,519 | 182, 1,069 | 32% |
+
+Two of the options below were built after all. The second follower had got [an index](machine-loss.md) for another reason, and takes over only
+from a congested first one. With VMs of 4 cores and an early form of the cache, 89% were refused.
+
+## Considered in the first attempt
 
 | Option | Why not |
 | --- | --- |

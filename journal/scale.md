@@ -34,9 +34,57 @@ Nodes report the bytes of each copyset, and a copyset moves only if it is at mos
 copysets instead was rejected: a new node gets six new copysets within minutes, and then looks full. Without the size test, the only
 copyset of a three-node cluster would move to a fourth node and back for ever.
 
+## The first version under high loads
+
+| Load | Nodes; cores with the generator | Append | First page | Continuation | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 3M rows/s, 200 queries/s, 820 s, with the faults below | 900; 656 | 73 | 641 | 383 | 2.46 billion rows. One of 11.4 million appends and no page failed; 0.2% of first pages and 11% of scans were refused. |
+| 3M rows/s, 667 queries/s | 900; 656 | | | | Failed: the tunnels were saturated, and about 15% of appends timed out. It predates a fix. |
+| 3M rows/s, no queries, 100 s, 2 GiB nodes | 918; 256 | 5,685 | | | 0.2% of appends failed, and the build backlog rose to 54. |
+| Incident at `--scale 0.08`: 720,000 rows/s, 267 queries/s, no machine down | 900; 256 | 68 | 1,639 | 1,024 | No failure; 4% of first pages were refused. |
+| One group: 900,000 rows/s, 667 queries/s, 16 GiB nodes | 30; 272 | 1,040 | 2,382 | 1,833 | No failure; 38% of first pages were refused. |
+
+In the first run, Tollway used 54 µs of CPU per row. The build backlog stayed at 10 to 16 windows, and journals at about 76 s of
+intake. The checker verified 42 million rows in pages, among them an audit of 0.5% of the run.
+
+| Fault in that run | Append, worst 10 s | First page | Continuation | Slowest page |
+| --- | --- | --- | --- | --- |
+| None, just before | 74 | 505 | 384 | 0.7 s |
+| A machine with 12 nodes destroyed | 88 | 1,654 | 1,066 | 4.0 s |
+| 4 of 75 machines, one failure domain, cut off for 25 s | 75 | 1,345 | 2,546 | 4.4 s |
+| The catalog leader killed | 71 | 705 | 373 | 1.5 s |
+| Target | 50 | | | 1 s |
+
+Clients used the 835 nodes that no fault hit. Five of 517 counts exceeded their 30 s timeout, all just after the first two faults. The
+lost parts were copied again between 30 and 70 s after the machine was destroyed.
+
+From 30 to 900 nodes it took 14,900 to 15,700 rows per CPU-second. At 900 and `--scale 0.3` for 120 s, p99 was 91 ms for an append, 777 for a first
+page and 396 for a continuation. Today's append p99 there is worse, 168 ms, in one run with 507 ms in its worst 10 s. The cause is unknown.
+
+## The full load, second attempt
+
+All runs use `--zstd`. Each is one run, on top of the rows above it.
+
+| Server VMs | Load | Change | Failed appends | First pages refused or failed |
+| --- | --- | --- | --- | --- |
+| 50 of 4 cores | 0.5 | Result cache, cheaper lookups, heartbeat relays | 10% | 59% |
+| 60 of 8 cores | 1 | Held leader searches, adaptive processors | 57%, and 95% at the worst | 83% |
+| 113 of 4 cores | 1 | A throttle when commits queue for the network | 21% | 84% |
+| The same | Rows only | The first version against this one | 0 and 0, at 24.5 and 20.0 µs per row | |
+| The same | 1 | Clients send queries to only 54 nodes | 7 of 1.1 million | 54% |
+| 75 of 8 cores | 1 | Nodes forward queries to one node in 16 | 0, 0, and 5 of 11 million | 23%, 5%, 22% |
+| The same | 1 | No pauses of scans; not kept | 0 | 21%, and append p99 102 against 59 ms |
+
+My first guess was too little network, and the second that queries escaped the throttle. Both were true, and neither was the cause: intake alone ran
+well, and collapsed when queries began. A lookup calls about 500 nodes, and each of 900 coordinators had to dial them first. The dials timed out,
+which caused failovers and more dials. The run with 54 coordinators tested that without code. The dials themselves were not counted.
+
+A coordinator per group was rejected unbuilt: the skew of groups would be the skew of coordinators, and lookups need all groups anyway.
+
 ## Open
 
-- After a machine was lost, pages waited up to 4.4 s. The likely cause, not confirmed, is that the second follower has no index of the journal.
-- A lookup visits every node that has a part in its range. Lookups are why a coordinator has hundreds of connections, and why they
-  will not stay cheap over days. A filter per node and hour would cut the CPU time, and an index partitioned by ID the connections.
-- The leader takes 3,000 heartbeats a second directly. Relays could merge them.
+- 256 cores are out of reach on these VMs. The full load takes Tollway 160 to 210 cores, and their tunnels an estimated 90 more.
+- A few slow VMs set the latency of whole groups. Placement does not react to a slow reader.
+- Latency and CPU per row rise with the history in range: 53 µs in the first minute, and 77 in the thirteenth. Some sparse first pages took minutes.
+- A lookup needs the frontier and a scan of every active shard.
+- The five failed appends of the long run ended in `EOF` or a reset. A race with the server's timeout for unused connections is likely, and not confirmed.
