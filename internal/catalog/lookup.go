@@ -31,6 +31,16 @@ func (g *Generation) FindNode(id row.NodeID) (index int, ok bool) {
 	return slices.BinarySearchFunc(g.Nodes, id, func(node *Node, id row.NodeID) int { return cmp.Compare(node.ID, id) })
 }
 
+// GetNodesToBlockEnd divides Nodes into blocks of blockSize, and returns the node id and those after it in its block.
+// It returns nil if id is unknown.
+func (g *Generation) GetNodesToBlockEnd(id row.NodeID, blockSize int) []*Node {
+	index, ok := g.FindNode(id)
+	if !ok {
+		return nil
+	}
+	return g.Nodes[index:min(index-index%blockSize+blockSize, len(g.Nodes))]
+}
+
 // GetNode returns the node, or nil if it is unknown.
 func (g *Generation) GetNode(id row.NodeID) *Node {
 	if index, ok := g.FindNode(id); ok {

@@ -52,12 +52,11 @@ func (m *Member) sendHeartbeats(ctx context.Context) {
 
 // findHeartbeatRelay returns the last node of the block of consecutive nodes that id is in, or nil if that is not up.
 func findHeartbeatRelay(generation *catalog.Generation, id row.NodeID) *catalog.Node {
-	index, ok := generation.FindNode(id)
-	relay := generation.Nodes[min(index-index%heartbeatsPerRelay+heartbeatsPerRelay, len(generation.Nodes))-1]
-	if !ok || relay.State != catalog.NodeUp {
+	nodes := generation.GetNodesToBlockEnd(id, heartbeatsPerRelay)
+	if len(nodes) == 0 || nodes[len(nodes)-1].State != catalog.NodeUp {
 		return nil
 	}
-	return relay
+	return nodes[len(nodes)-1]
 }
 
 // sendHeartbeat calls the leader, through relay unless that is nil.

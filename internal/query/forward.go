@@ -94,12 +94,11 @@ func (e *Engine) submitTask(ctx context.Context, submitted task) (*answer, error
 // selectCoordinator returns nil if this node coordinates.
 func (e *Engine) selectCoordinator() *catalog.Node {
 	generation := e.Member.Current()
-	index, isKnown := generation.FindNode(e.Self)
-	if !generation.IsLarge() || !isKnown {
+	nodes := generation.GetNodesToBlockEnd(e.Self, nodesPerCoordinator)
+	if !generation.IsLarge() || len(nodes) == 0 {
 		return nil
 	}
-	end := min(index-index%nodesPerCoordinator+nodesPerCoordinator, len(generation.Nodes))
-	for _, node := range slices.Backward(generation.Nodes[index+1 : end]) {
+	for _, node := range slices.Backward(nodes[1:]) {
 		if node.State == catalog.NodeUp && !node.Draining && !e.isAvoided(node.ID) {
 			return node
 		}
