@@ -36,7 +36,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
 	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), map[sourceName]*source{}}
-	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && segment.IsLookup(expression) {
+	if x.hasLookupFilter() {
 		budget.rowCount, x.isLookup = maxRowBudget, true
 	}
 	for !remaining.IsEmpty() && len(hits) < limit {

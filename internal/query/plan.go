@@ -73,10 +73,16 @@ type round struct {
 	sources []*source
 }
 
+// hasLookupFilter reports whether the query's filter selects a single trace.
+func (x *execution) hasLookupFilter() bool {
+	expression, err := x.filters.parse(x.cursor.Query.Filter)
+	return err == nil && segment.IsLookup(expression)
+}
+
 // planRound returns the next stretch of remaining. It has the sources whose bounds span the scan position, and
 // those that the scan enters next, up to rowBudget rows. The stretch ends where the first other source begins.
 func (x *execution) planRound(ctx context.Context, remaining row.Range, rowBudget uint64) (round, error) {
-	if expression, err := x.filters.parse(x.cursor.Query.Filter); err == nil && segment.IsLookup(expression) {
+	if x.hasLookupFilter() {
 		// The ordinary plan does not need every copyset, and names the source that is unreadable.
 		planned, err := x.planLookupRound(ctx, remaining, rowBudget)
 		if _, isUnreadable := errors.AsType[*unreadableError](err); !isUnreadable {
