@@ -2,7 +2,6 @@ package segment
 
 import (
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/tovana/tollway/internal/row"
@@ -59,10 +58,7 @@ func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yi
 
 // countBlocksBetween returns the number of blocks from one time to another, which are in either order.
 func (p *Part) countBlocksBetween(firstTime, lastTime int64) int {
-	findBlock := func(time int64) int {
-		return sort.Search(len(p.blocks), func(index int) bool { return p.blocks[index].maxTime >= time })
-	}
-	return findBlock(max(firstTime, lastTime)) - findBlock(min(firstTime, lastTime)) + 1
+	return p.findBlock(max(firstTime, lastTime)) - p.findBlock(min(firstTime, lastTime)) + 1
 }
 
 // getRows returns the text of each of keys, or nil.

@@ -45,6 +45,11 @@ func CountBlockKeys(source Source, keys []row.Key) int {
 	if !isPart {
 		return min(len(keys), journalKeysPerRun)
 	}
-	f := part.blocks[sort.Search(len(part.blocks)-1, func(index int) bool { return part.blocks[index].maxTime >= keys[0].Time })]
+	f := part.blocks[min(part.findBlock(keys[0].Time), len(part.blocks)-1)]
 	return max(1, sort.Search(len(keys), func(index int) bool { return keys[index].Time < f.minTime || keys[index].Time > f.maxTime }))
+}
+
+// findBlock returns the index of the first block that ends at or after time, or the block count if none does.
+func (p *Part) findBlock(time int64) int {
+	return sort.Search(len(p.blocks), func(index int) bool { return p.blocks[index].maxTime >= time })
 }
