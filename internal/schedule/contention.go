@@ -20,6 +20,11 @@ const (
 // IsMachineOverloaded reports whether threads have recently waited so long for a core that appends are at risk.
 func (p *Pool) IsMachineOverloaded() bool {
 	p.yieldCore() // A pool without tasks has no other samples.
+	return p.hasSlowYields()
+}
+
+// hasSlowYields is IsMachineOverloaded without a new sample.
+func (p *Pool) hasSlowYields() bool {
 	return time.Duration(p.yieldNanoseconds.Load()) > overloadedYieldTime
 }
 

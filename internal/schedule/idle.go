@@ -1,13 +1,11 @@
 package schedule
 
-import "time"
-
 // CountIdleSlots returns the number of tasks that could start without delaying other work. It is 0 while other
 // processes contend for the machine.
 func (p *Pool) CountIdleSlots() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.pauseCount > 0 || time.Duration(p.yieldNanoseconds.Load()) > overloadedYieldTime {
+	if p.pauseCount > 0 || p.hasSlowYields() {
 		return 0
 	}
 	return p.freeSlots
