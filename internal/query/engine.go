@@ -52,7 +52,8 @@ type Engine struct {
 	catalogPages *catalogPageCache
 	prefetcher   *prefetcher
 	predictor    statePredictor
-	// unresponsive maps the ID of a node that failed a call to the time of that failure.
+	// unresponsive maps the ID and the failure domain of a node that failed a call to the time of that failure,
+	// and a congestedNode to the time when it was last found congested.
 	unresponsive sync.Map
 	probeLatency journal.LatencyEstimate
 }
