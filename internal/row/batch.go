@@ -76,7 +76,15 @@ type Batch struct {
 type BatchRow struct {
 	Time                 int64
 	Index, Shape, Shared uint32
-	Values               []byte
+	// ValuesOffset is the offset of the length-prefixed Values in the result of Batch.TakeBody.
+	ValuesOffset uint32
+	Values       []byte
+}
+
+// TakeBody returns the buffer that the slices of b alias. The next Decode allocates another.
+func (b *Batch) TakeBody() (body []byte) {
+	body, b.buffer = b.buffer, nil
+	return body
 }
 
 // GetRow returns the row at rowIndex in b.Rows.
@@ -125,6 +133,7 @@ func (b *Batch) parseBody() bool {
 			b.Shapes = append(b.Shapes, reader.ReadBytes())
 			reader.Failed = reader.Failed || !b.Shapes[current.Shape].IsValid()
 		}
+		current.ValuesOffset = uint32(len(b.buffer) - len(reader.Rest))
 		current.Values = reader.ReadBytes()
 		if reader.Failed || int(current.Shared) >= len(b.Shared) || int(current.Shape) >= len(b.Shapes) {
 			return false
