@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
@@ -38,41 +37,5 @@ func BenchmarkBusyShard(b *testing.B) {
 			reader.readPage(b, []Source{source}, ScanRequest{Filter: expression, Range: row.FullRange(), Descending: true, Limit: 1000})
 		}
 		b.ReportMetric(float64(readCount)/float64(pageCount), "batches/page")
-	}
-}
-
-type emptyRequestLog struct{}
-
-func (emptyRequestLog) GetRequestCount() uint32             { return 0 }
-func (emptyRequestLog) GetRequest(uint32) *workload.Request { return nil }
-
-// BenchmarkHotGroupShard scans one of the 15 shards of a group that gets all reference queries: four per batch, each
-// for twice the shard's share of a page.
-func BenchmarkHotGroupShard(b *testing.B) {
-	const scansPerBatch, batchesPerWarming = 4, 50
-	batches, _ := generateWorkload(b, workload.MixReference, 2*benchmarkRowCount)
-	fields := AppendFilterFields(nil, parseQuery(b, "service.name=a severity=a signal=a body:a a trace_id=00"))
-	for _, uniqueShare := range []float64{0, 1} {
-		b.Run(fmt.Sprint("unique=", uniqueShare), func(b *testing.B) {
-			generator := workload.New(workload.Config{Seed: 1, GroupCount: 1, UniqueFilterShare: uniqueShare})
-			for b.Loop() {
-				index, duration := NewJournalIndex(1, NewCache(1<<30)), time.Duration(0)
-				for number := range scansPerBatch * len(batches) {
-					length := uint32(number/scansPerBatch + 1)
-					if number%(scansPerBatch*batchesPerWarming) == 0 {
-						requireNoError(b, index.Warm(length, newShardReader(batches), fields, nil))
-					}
-					query := generator.GetQuery(uint64(number), time.Unix(0, benchmarkStart+int64(time.Minute)), emptyRequestLog{})
-					request := ScanRequest{Filter: parseQuery(b, generator.GetQueryText(&query)), Range: row.NewTimeRange(query.Start, query.End), Descending: query.Descending, Limit: 134}
-					startTime := time.Now()
-					source, err := index.GetPrefix(length, newShardReader(batches), nil)
-					requireNoError(b, err)
-					_, err = Scan([]Source{source}, request)
-					requireNoError(b, err)
-					duration += time.Since(startTime)
-				}
-				b.ReportMetric(float64(duration.Microseconds())/float64(scansPerBatch*len(batches)), "µs/scan")
-			}
-		})
 	}
 }
