@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -28,6 +29,8 @@ const (
 	maxStreamCount = 256
 	// maxReadSize bounds the bytes that gRPC buffers for one read, and so the bytes of a message per round trip.
 	maxReadSize = 1 << 20
+	// minPingInterval replaces gRPC's 5 minutes. More frequent keepalive pings close the connection and fail its calls.
+	minPingInterval = time.Second
 )
 
 // NewGRPCServer returns a server with the OTLP logs, metrics and trace services. Interceptors in options run as
@@ -39,6 +42,7 @@ func NewGRPCServer(appender Appender, options ...grpc.ServerOption) *grpc.Server
 		grpc.StaticStreamWindowSize(httpbody.UnbudgetedSize),
 		grpc.StaticConnWindowSize(maxStreamCount * httpbody.UnbudgetedSize),
 		grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	}, options...)...)
 	budget := new(httpbody.Budget)
 	for _, s := range signals {
@@ -53,7 +57,7 @@ func (s *signal) newGRPCHandler(appender Appender, budget *httpbody.Budget) grpc
 	export := func(ctx context.Context, _ any) (any, error) {
 		body, release, err := readMessage(ctx, budget)
 		if err != nil {
-			return nil, GetStatus(err).Err()
+			return nil, err
 		}
 		defer release()
 		var idempotencyKey string
@@ -83,7 +87,7 @@ type transportStream interface {
 	WriteStatus(*status.Status) error
 }
 
-// readMessage returns the call's decompressed request, like httpbody.Read.
+// readMessage returns the call's decompressed request, like httpbody.Read. Its errors are gRPC statuses.
 func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, release func(), err error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
 	defer time.AfterFunc(messageTimeout, func() {
@@ -92,13 +96,31 @@ func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, rel
 	}).Stop()
 	var header [5]byte // a flag for compression, and the size
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
-		return nil, nil, failure.Errorf(failure.Unavailable, "read message header: %w", err)
+		return nil, nil, status.Errorf(codes.Unavailable, "read message header: %v", err)
 	}
 	size, compression := int64(binary.BigEndian.Uint32(header[1:])), ""
 	if header[0] != 0 {
-		compression = stream.RecvCompress()
+		if compression = stream.RecvCompress(); header[0] != 1 || compression == "" || compression == encoding.Identity {
+			return nil, nil, status.Errorf(codes.Internal, "compressed flag %d is invalid with grpc-encoding %q", header[0], compression)
+		}
 	}
-	return budget.Read(ctx, io.LimitReader(streamReader{stream}, size), size, compression)
+	body, release, err = budget.Read(ctx, io.LimitReader(streamReader{stream}, size), size, compression)
+	if err != nil && failure.GetCode(err) == failure.InvalidRequest {
+		return nil, nil, status.Error(codes.Internal, err.Error()) // gRPC specifies this code for corrupt compression.
+	} else if err != nil {
+		return nil, nil, GetStatus(err).Err()
+	}
+	// An OK would also acknowledge the rows of any further message.
+	switch err = stream.ReadMessageHeader(header[:1]); {
+	case errors.Is(err, io.EOF):
+		return body, release, nil
+	case err == nil:
+		err = status.Error(codes.Internal, "call has data after its message, expected exactly one message")
+	default:
+		err = status.Errorf(codes.Unavailable, "read the end of the call: %v", err)
+	}
+	release()
+	return nil, nil, err
 }
 
 // streamReader fills each buffer up to maxReadSize, so it must not be read beyond the end of the message.

@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tovana/tollway/internal/api/httpbody"
 	"github.com/tovana/tollway/internal/intake"
@@ -100,9 +99,7 @@ func TestGRPCRunsInterceptorsAndOtherServices(t *testing.T) {
 
 // startBufferedGRPC is startGRPC for a synctest bubble. The connection sends nothing after its first sendLimit bytes.
 func startBufferedGRPC(t *testing.T, appender Appender, sendLimit int64) (connection *grpc.ClientConn, sentSize *atomic.Int64) {
-	listener, server := bufconn.Listen(64<<10), NewGRPCServer(appender)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	listener := serveInMemory(t, appender)
 	sentSize = new(atomic.Int64)
 	connection, err := grpc.NewClient("passthrough:buffer", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
