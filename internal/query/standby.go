@@ -15,8 +15,6 @@ import (
 const (
 	standbyInterval = 500 * time.Millisecond
 	standbyTimeout  = 10 * time.Second
-	// minStandbyRuns is the size, about 80,000 rows, below which a standby indexes a shard only on demand.
-	minStandbyRuns = 32
 )
 
 var standbyMethod = rpc.Method[standbyRequest, struct{}]{Name: "query.standby", Class: rpc.ClassQuery}
@@ -33,7 +31,7 @@ func (c *indexCache) warmStandbys(ctx context.Context, jobs []warmingJob) {
 	generation := c.store.Catalog.Current()
 	var calls sync.WaitGroup
 	for _, job := range jobs {
-		if len(job.shard.Replicas) < 3 || job.index == nil || job.index.GetFinalRunCount() < minStandbyRuns {
+		if len(job.shard.Replicas) < 3 || job.index == nil || !job.index.HasFullSection() {
 			continue
 		}
 		if standby := job.shard.Replicas[2].Node; generation.IsUp(standby) {

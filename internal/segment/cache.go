@@ -14,8 +14,8 @@ type cacheTier int
 
 const (
 	tierIndex cacheTier = iota
-	// tierBulk is for a journal's batches and large columns. They are ten times the size of the sort orders, which take
-	// all batches of a run to rebuild. They are evicted first while they exceed 1/minBulkDivisor of the budget.
+	// tierBulk is for the bodies of a journal's batches. They are ten times the size of their keys, which
+	// every scan needs. They are evicted first while they exceed 1/minBulkDivisor of the budget.
 	tierBulk
 	tierCount
 	minBulkDivisor = 3

@@ -23,8 +23,7 @@ var allRowIndexes = func() (indexes [maxBlockRows]uint16) {
 	return indexes
 }()
 
-// cursor iterates over the matches of one part, or of one run of a journal, in scan order. That of a section has no
-// matches itself, and adds the cursors of its runs once the merge reaches it.
+// cursor iterates over the matches of one part or journal, in scan order.
 type cursor struct {
 	// bound is where the cursor's remaining rows start: an inclusive lower bound, or when descending an exclusive
 	// upper bound. If hasMatch is set, it is exact, and position is that of the match.
@@ -33,11 +32,10 @@ type cursor struct {
 	hasMatch, isExhausted bool
 	sourceIndex           int
 
-	// Exactly one of part, journal and section is set.
+	// Exactly one of part and journal is set. The other fields are those of a part.
 	part    *Part
-	journal *runReader
-	section *sectionScan
-	// results has the current block or run at resultIndex. It is nil for a run that is not final.
+	journal *journalScan
+	// results has the current block at resultIndex.
 	results     *filterResults
 	resultIndex int
 	// listed holds the remaining matches of the current block, in key order, if its result is known.
@@ -49,8 +47,6 @@ type cursor struct {
 type partScan struct {
 	reader    partReader
 	evaluator evaluator
-	// zones has the zones of a run that can match.
-	zones zoneMask
 	// blocks holds the blocks not yet entered, and rows the current block's rows not yet filtered.
 	blocks, rows indexRange
 	windowRows   int
@@ -59,16 +55,8 @@ type partScan struct {
 	matches []uint16
 }
 
-// newPartScan takes over the memory of an exhausted cursor, if there is one.
-func newPartScan(s *scanner) (scan *partScan) {
-	if last := len(s.unusedScans) - 1; last >= 0 {
-		scan, s.unusedScans = s.unusedScans[last], s.unusedScans[:last]
-		*scan = partScan{evaluator: scan.evaluator, window: scan.window}
-	} else {
-		scan = &partScan{evaluator: evaluator{expression: s.Filter}}
-	}
-	scan.windowRows = int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))
-	return scan
+func newPartScan(s *scanner) *partScan {
+	return &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))}
 }
 
 // indexRange is the half-open interval [start, end).
@@ -110,12 +98,8 @@ func (c *cursor) raiseBound(s *scanner, minTime, maxTime int64) {
 // advance does one step of work on a cursor without a match: it opens the part, or filters one window of rows.
 func (c *cursor) advance(s *scanner) (err error) {
 	switch {
-	case c.section != nil:
-		c.section.addRunCursors(s, c.sourceIndex)
-		c.isExhausted = true
-		return nil
-	case c.partScan == nil && c.journal != nil:
-		err = c.openRun(s)
+	case c.journal != nil:
+		return c.journal.advance()
 	case c.partScan == nil:
 		err = c.openPart(s)
 	case c.rows.isEmpty():
@@ -126,38 +110,9 @@ func (c *cursor) advance(s *scanner) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.journal != nil {
-		s.stats.BytesRead, c.journal.loader.bytesRead = s.stats.BytesRead+c.journal.loader.bytesRead, 0
-	} else {
-		s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
-	}
+	s.stats.BytesRead, c.reader.bytesRead = s.stats.BytesRead+c.reader.bytesRead, 0
 	c.updateBound(s)
 	return nil
-}
-
-// openRun consults the filters first, so that a run that they rule out is not sorted.
-func (c *cursor) openRun(s *scanner) error {
-	if c.takeResult(s) {
-		return nil
-	}
-	s.pacer.AddWork(300)
-	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
-	zones, err := c.journal.findZones(s.Filter, s.Range.High.Time > c.journal.run.maxTime)
-	if err != nil {
-		return err
-	}
-	if zones == 0 {
-		if s.stats.BlocksSkipped++; c.results != nil {
-			c.results.setResult(c.resultIndex, prunedResult)
-		}
-		return nil
-	}
-	c.partScan = newPartScan(s)
-	c.zones = zones
-	if err := c.journal.open(&c.reader); err != nil {
-		return err
-	}
-	return c.selectRange(s, c.journal.countRowsBefore(c.journal.minTime))
 }
 
 func (c *cursor) openPart(s *scanner) (err error) {
@@ -185,14 +140,11 @@ func (c *cursor) enterBlock(s *scanner) error {
 	if err := c.reader.loadBlock(c.resultIndex); err != nil {
 		return err
 	}
-	return c.selectRange(s, 0)
+	return c.selectRange(s)
 }
 
 // takeResult reports whether the result of the current block is known, and if so lists its matches.
 func (c *cursor) takeResult(s *scanner) bool {
-	if c.results == nil {
-		return false
-	}
 	result := c.results.blocks[c.resultIndex].Load()
 	if result == nil || result == denseResult {
 		return false
@@ -202,12 +154,12 @@ func (c *cursor) takeResult(s *scanner) bool {
 	return true
 }
 
-// selectRange starts on the rows of the loaded block, from firstRow on, that are in the scan's range. A sparse scan tests
+// selectRange starts on the rows of the loaded block that are in the scan's range. A sparse scan tests
 // the whole block instead, so that later scans can use its result.
-func (c *cursor) selectRange(s *scanner, firstRow int) error {
+func (c *cursor) selectRange(s *scanner) error {
 	s.stats.BlocksScanned++
-	c.rows = indexRange{max(c.reader.findRow(s.Range.Low), firstRow), c.reader.findRow(s.Range.High)}
-	if c.rows.isEmpty() || c.results == nil || c.results.cache == nil || !s.isSparse() || c.results.blocks[c.resultIndex].Load() == denseResult {
+	c.rows = indexRange{c.reader.findRow(s.Range.Low), c.reader.findRow(s.Range.High)}
+	if c.rows.isEmpty() || c.results.cache == nil || !s.isSparse() || c.results.blocks[c.resultIndex].Load() == denseResult {
 		return nil
 	}
 	matches, err := c.selectMatches(s, indexRange{0, len(c.reader.block.times)})
@@ -243,10 +195,6 @@ func (c *cursor) filterWindow(s *scanner) error {
 func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) {
 	c.window = scratch.Resize(c.window, window.end-window.start)
 	copy(c.window, allRowIndexes[window.start:])
-	if c.journal != nil && c.zones != allZones {
-		references := c.journal.order.references
-		c.window = keepRows(c.window, func(rowIndex uint16) bool { return c.zones>>references[rowIndex].zone&1 != 0 })
-	}
 	s.stats.RowsScanned += int64(len(c.window))
 	matches, err := c.evaluator.selectRows(&c.reader, c.window, true)
 	s.matchCount += int64(len(matches))
@@ -258,7 +206,7 @@ func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) 
 func (c *cursor) setMatches(s *scanner, matches []uint16, window indexRange) {
 	reader := &c.reader
 	needsSnapshot := s.Snapshot != nil && !s.Snapshot.ContainsShards(reader.dictionary.minShard, reader.dictionary.maxShard)
-	if c.matches = matches; needsSnapshot || c.journal != nil && c.journal.run.end > c.journal.loader.length {
+	if c.matches = matches; needsSnapshot {
 		c.matches = slices.DeleteFunc(matches, func(rowIndex uint16) bool { return !c.isVisible(s, reader.getOrigin(int(rowIndex)).position) })
 	}
 	if s.Descending {
@@ -269,21 +217,17 @@ func (c *cursor) setMatches(s *scanner, matches []uint16, window indexRange) {
 }
 
 func (c *cursor) isVisible(s *scanner, position row.Position) bool {
-	return (c.journal == nil || position.Offset < c.journal.loader.length) && (s.Snapshot == nil || s.Snapshot.Contains(position))
+	return s.Snapshot == nil || s.Snapshot.Contains(position)
 }
 
 // updateBound moves the bound to the next match, unfiltered row or block that can match.
 func (c *cursor) updateBound(s *scanner) {
 	for ; len(c.listed) > 0; c.dropListed(s) {
 		next := c.getListed(s)
-		if c.hasMatch = s.Range.Contains(next.Key) && (c.journal == nil || next.Key.Time >= c.journal.minTime) && c.isVisible(s, next.Position); c.hasMatch {
+		if c.hasMatch = s.Range.Contains(next.Key) && c.isVisible(s, next.Position); c.hasMatch {
 			c.bound, c.position = s.getBound(next.Key), next.Position
 			return
 		}
-	}
-	if c.hasMatch = false; c.partScan == nil {
-		c.isExhausted = true
-		return
 	}
 	if c.hasMatch = len(c.matches) > 0; c.hasMatch {
 		c.bound, c.position = s.getBound(c.reader.getKey(int(c.matches[0]))), c.reader.getOrigin(int(c.matches[0])).position
@@ -303,9 +247,7 @@ func (c *cursor) updateBound(s *scanner) {
 		s.addResult(result)
 	}
 	c.isExhausted = true
-	if c.reader.pooled.release(); c.journal != nil {
-		c.partScan, s.unusedScans = nil, append(s.unusedScans, c.partScan)
-	}
+	c.reader.pooled.release()
 }
 
 func (c *cursor) getListed(s *scanner) *Match {
@@ -321,6 +263,9 @@ func (c *cursor) dropListed(s *scanner) {
 }
 
 func (c *cursor) takeMatch(s *scanner) Match {
+	if c.journal != nil {
+		return c.journal.takeMatch()
+	}
 	match := Match{Position: c.position, Source: c.sourceIndex}
 	if len(c.listed) > 0 {
 		match.Key = c.getListed(s).Key

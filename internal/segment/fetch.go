@@ -9,7 +9,12 @@ import (
 // Fetch calls visit with the row of each of keys, which are in either scan order, until visit returns false. The row
 // is valid only during the call. An absent key is a failure.Missing error.
 func Fetch(source Source, keys []row.Key, visit func(row.Row) bool) error {
-	find, values := source.newRowFinder(new(pacing.Pacer)), make([]byte, 0, 1024)
+	if prefix, isJournal := source.(*journalPrefix); isJournal {
+		return prefix.fetchRows(keys, new(pacing.Pacer), func(key *row.Key, shared, own row.Record) bool {
+			return visit(row.Row{Key: *key, Shared: shared, Own: own})
+		})
+	}
+	find, values := source.(*Part).newRowFinder(new(pacing.Pacer)), make([]byte, 0, 1024)
 	for index := range keys {
 		reader, rowIndex, err := find.requireRow(&keys[index])
 		if err != nil {
@@ -32,9 +37,13 @@ type rowFinder func(key *row.Key) (*partReader, int, error)
 func (find rowFinder) requireRow(key *row.Key) (*partReader, int, error) {
 	reader, rowIndex, err := find(key)
 	if err == nil && rowIndex < 0 {
-		err = failure.Errorf(failure.Missing, "source has no row with key %+v", *key)
+		err = newMissingRowError(key)
 	}
 	return reader, rowIndex, err
+}
+
+func newMissingRowError(key *row.Key) error {
+	return failure.Errorf(failure.Missing, "source has no row with key %+v", *key)
 }
 
 func (p *Part) newRowFinder(pacer *pacing.Pacer) rowFinder {
@@ -47,11 +56,6 @@ func (p *Part) newRowFinder(pacer *pacing.Pacer) rowFinder {
 
 // readRecord returns the own record of a row of the current block. Values from columns are assembled in buffer.
 func (r *partReader) readRecord(rowIndex int, buffer *[]byte) (row.Record, error) {
-	if r.journal != nil {
-		reference := r.journal.order.references[rowIndex]
-		values, err := r.journal.fetchValues(reference)
-		return row.Record{Shape: r.dictionary.shapes[reference.shapeCode], Values: values}, err
-	}
 	assembled, err := r.readRow(rowIndex, (*buffer)[:0])
 	*buffer = assembled.values
 	return row.Record{Shape: r.dictionary.shapes[assembled.shapeCode], Values: assembled.values}, err

@@ -23,11 +23,12 @@ func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yi
 	r := rendererPool.Get().(*renderer)
 	defer r.release()
 	r.output = jsonOutput{group, dst, &pacing.Pacer{Yield: yield}, visit}
-	find := source.newRowFinder(r.output.pacer)
-	if _, isPart := source.(*Part); isPart {
-		return r.writeBlockRows(find, keys)
+	if part, isPart := source.(*Part); isPart {
+		return r.writeBlockRows(part.newRowFinder(r.output.pacer), keys)
 	}
-	return writeJournalRows(find, keys, &r.encoder, &r.output)
+	return source.(*journalPrefix).fetchRows(keys, r.output.pacer, func(key *row.Key, shared, own row.Record) bool {
+		return r.output.emitRow(r.encoder.AppendOwn(r.encoder.AppendHead(*dst, group, key, shared), own))
+	})
 }
 
 // writeBlockRows is FetchJSON for a part.

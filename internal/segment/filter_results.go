@@ -16,7 +16,7 @@ const (
 	maxSparseMatches = maxBlockRows / sparseRatio
 )
 
-// blockResult lists, in key order, every row of a block or final run that matches a filter, whatever the range and
+// blockResult lists, in key order, every row of a block that matches a filter, whatever the range and
 // the snapshot. It is immutable.
 type blockResult struct {
 	matches []Match
@@ -31,8 +31,7 @@ var prunedResult, denseResult = new(blockResult), new(blockResult)
 // hasNoMatch reports whether the result is known and empty. r may be nil.
 func (r *blockResult) hasNoMatch() bool { return r != nil && r != denseResult && len(r.matches) == 0 }
 
-// filterResults holds the known results of one filter on the blocks of a part, or on the runs of a section of a
-// journal. It is safe for concurrent use.
+// filterResults holds the known results of one filter on the blocks of a part. It is safe for concurrent use.
 type filterResults struct {
 	// cache is nil if the results are private to one scan.
 	cache  *Cache

@@ -58,11 +58,11 @@ func TestCachedResultsMatchModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 8))
-			batches := generateSparseShard(random, 20*finalRunWeight)
+			batches := generateSparseShard(random, 15*maxRunRows)
 			model, index := buildModel(t, batches), NewJournalIndex(2, NewCache(cacheSize))
 			compareRepeatedScans(t, random, openParts(t, buildParts(t, batches, BuilderOptions{}), NewCache(cacheSize)), model, len(batches))
 			compareRepeatedScans(t, random, []Source{getPrefix(t, index, batches, len(batches))}, model, len(batches))
-			// The late run now serves rows that the stored results of the other runs list too.
+			// The late run now serves rows that the stored results of the other runs have too.
 			requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
 			for _, length := range []int{len(batches), len(batches) / 2} {
 				compareRepeatedScans(t, random, []Source{getPrefix(t, index, batches, length)}, buildModel(t, batches[:length]), length)

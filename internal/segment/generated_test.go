@@ -36,12 +36,10 @@ func TestJournalRepeatsScanWithoutBatches(t *testing.T) {
 	for _, query := range []string{`"imeou"`, "severity=ERROR", "duration_ns>250ms OR severity=WARN", "severity!=INFO NOT trace_id:*", "deadlock"} {
 		request := ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange()}
 		requireNoError(t, compareScan(t, sources, request, model))
-		for _, run := range index.runs { // The batches are evicted, and the orders with their columns stay.
-			for _, slice := range run.slices {
-				index.cache.removeValue(cacheKey{owner: &slice.rows})
-			}
+		for _, batch := range index.batches {
+			batch.releaseBody(index.cache)
 		}
-		result, err := Scan([]Source{getPrefix(t, index, batches, int(index.runs[len(index.runs)-1].end))}, request)
+		result, err := Scan(sources, request)
 		if requireNoError(t, err); len(result.Matches) == 0 || result.BytesRead > 0 {
 			t.Errorf("%s: second scan found %d matches and read %d bytes, expected some and 0", query, len(result.Matches), result.BytesRead)
 		}
@@ -56,9 +54,9 @@ func TestJournalKeepsOrdersAndSparseRowsInFullCache(t *testing.T) {
 		return newShardReader(batches)(from, to, visit)
 	}
 	requireNoError(t, index.Warm(uint32(len(batches)), read, AppendFilterFields(nil, parseQuery(t, "deadlock")), nil))
-	source, err := index.GetPrefix(index.runs[len(index.runs)-1].end, read, nil)
+	source, err := index.GetPrefix(index.tail.extent.end-1, read, nil)
 	requireNoError(t, err)
-	model = slices.DeleteFunc(model, func(r modelRow) bool { return r.position.Offset >= index.runs[len(index.runs)-1].end })
+	model = slices.DeleteFunc(model, func(r modelRow) bool { return r.position.Offset >= index.tail.extent.end-1 })
 	request := ScanRequest{Filter: parseQuery(t, "deadlock"), Range: row.FullRange()}
 	readCount = 0
 	result, err := Scan([]Source{source}, request)

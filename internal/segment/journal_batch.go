@@ -1,202 +1,169 @@
 package segment
 
 import (
+	"cmp"
+	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/row"
-	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-const (
-	// maxRetainedSize bounds the decoded batches that one journalLoader keeps from being freed after their eviction.
-	maxRetainedSize = 16 << 20
-	// A journalLoader reuses the memory of scratchBatchCount batches of at most maxScratchBatchSize for single rows.
-	scratchBatchCount   = 8
-	maxScratchBatchSize = 1 << 20
-)
+// maxDefinitionSetSize is the size at which a definitionPool starts another set.
+const maxDefinitionSetSize = 256 << 10
 
-// journalBatch is one batch of a shard.
+// journalBatch is one batch of a shard, or the late rows of a section.
 type journalBatch struct {
-	header row.BatchHeader
+	order cacheSlot[batchOrder]
+	// body has the values of the rows. It is ten times as large as order, and is evicted first.
+	body   cacheSlot[[]byte]
 	offset uint32
-	rows   cacheSlot[batchRows]
+	// sectionIndex is that of the first row.
+	sectionIndex uint32
+	wasDecoded   atomic.Bool
+	header       row.BatchHeader
 }
 
-// batchRows is a decoded batch. It is immutable, and has no pointer per row for the garbage collector to follow.
-type batchRows struct {
+func (b *journalBatch) releaseBody(cache *Cache) {
+	if b.body.Load() != nil {
+		cache.removeValue(cacheKey{owner: &b.body})
+	}
+}
+
+// batchOrder lists the rows of a batch by key and position. It has no pointer per row for the garbage collector to follow.
+type batchOrder struct {
+	rows []batchRow
+	// definitions has the batch's own origins, and a prefix of the shapes and shared records of set.
 	definitions
-	// definitionsSize is the memory of the shapes and shared records that are not in data.
-	definitionsSize int
-	rows            []batchRow
-	// data has the values of the rows, and then the shapes and shared records.
-	data []byte
+	set *definitionSet
+	// shapeBits has the bit of each shape code in rows. Its last bit also stands for all greater codes.
+	shapeBits uint64
+
+	mutex sync.Mutex
+	// fetchedValues holds, by row index, copies of the few rows that fetches took from an evicted body.
+	fetchedValues map[int][]byte
 }
 
 type batchRow struct {
 	time                         int64
 	index, originCode, shapeCode uint32
-	// valuesEnd is the offset in batchRows.data at which the next row's values start.
-	valuesEnd uint32
+	// valuesOffset locates the length-prefixed values in the body.
+	valuesOffset uint32
 }
 
-func (b *batchRows) getValues(rowIndex uint32) []byte {
-	if rowIndex == 0 {
-		return b.data[:b.rows[0].valuesEnd]
-	}
-	return b.data[b.rows[rowIndex-1].valuesEnd:b.rows[rowIndex].valuesEnd]
+func (r *batchRow) getValues(body []byte) []byte {
+	values, _, _ := row.CutBytes(body[r.valuesOffset:])
+	return values
 }
 
-func (b *batchRows) getMemorySize() int {
-	return 128 + b.definitionsSize + cap(b.data) + 24*(len(b.rows)+len(b.shapes)) + 72*len(b.shared)
+func (o *batchOrder) getOrigin(rowIndex int) *origin { return &o.origins[o.rows[rowIndex].originCode] }
+
+func (o *batchOrder) getKey(rowIndex int) row.Key {
+	r := &o.rows[rowIndex]
+	return o.origins[r.originCode].getKey(r.time, r.index)
 }
 
-var batchPool = sync.Pool{New: func() any { return new(row.Batch) }}
+// findRow returns the index of the first of rows whose key is at least key, or rows.end.
+func (o *batchOrder) findRow(rows indexRange, key *row.Key) int {
+	return rows.start + sort.Search(rows.end-rows.start, func(offset int) bool {
+		time := o.rows[rows.start+offset].time
+		return time > key.Time || time == key.Time && o.getKey(rows.start+offset).Compare(*key) >= 0
+	})
+}
 
-// decodeBatchRows decodes the batch at position, and checks its rows against header.
-func decodeBatchRows(encoded []byte, header row.BatchHeader, position row.Position) (*batchRows, error) {
-	batch := batchPool.Get().(*row.Batch)
-	defer batchPool.Put(batch)
-	if err := batch.Decode(encoded); err != nil {
-		return nil, newCorruptError("shard %d, offset %d: %w", position.Shard, position.Offset, err)
+func (o *batchOrder) compareRows(left, right batchRow) int {
+	if left.time != right.time {
+		return cmp.Compare(left.time, right.time)
 	}
-	sharedCount := len(batch.Shared)
-	b := &batchRows{
-		definitions: definitions{make([]row.Shape, 0, len(batch.Shapes)+sharedCount), make([]sharedRecord, sharedCount), make([]origin, sharedCount)},
-		rows:        make([]batchRow, len(batch.Rows)),
-		data:        make([]byte, 0, batch.DecodedSize),
+	leftKey, rightKey := o.origins[left.originCode].getKey(0, left.index), o.origins[right.originCode].getKey(0, right.index)
+	return cmp.Or(leftKey.Compare(rightKey), cmp.Compare(left.valuesOffset, right.valuesOffset))
+}
+
+// sortRows sorts rows that are in order of position. Most rows of a request are in key order already, so it sorts only
+// the others, and merges them in.
+func (o *batchOrder) sortRows() {
+	rows, others, sortedCount := o.rows, make([]batchRow, 0, 32), min(1, len(o.rows))
+	for _, r := range rows[sortedCount:] {
+		if last := &rows[sortedCount-1]; last.time < r.time || last.time == r.time && last.index < r.index && last.originCode == r.originCode {
+			rows[sortedCount], sortedCount = r, sortedCount+1
+		} else {
+			others = append(others, r)
+		}
 	}
-	hashes := make([]uint64, 0, 64) // of the shapes, then of the shared records
-	for _, shape := range batch.Shapes {
+	slices.SortFunc(others, o.compareRows)
+	for index, r := range slices.Backward(others) {
+		lesserCount, _ := slices.BinarySearchFunc(rows[:sortedCount], r, o.compareRows)
+		copy(rows[lesserCount+index+1:], rows[lesserCount:sortedCount])
+		rows[lesserCount+index], sortedCount = r, lesserCount
+	}
+}
+
+// definitionPool gives equal shapes and shared records of the batches of a shard equal codes, so that they are stored
+// once and a scan examines them once. It is safe for concurrent use.
+type definitionPool struct {
+	mutex      sync.Mutex
+	set        *definitionSet
+	translator translator
+}
+
+// rowGroup is consecutive rows whose codes refer to the same definitions.
+type rowGroup struct {
+	*definitions
+	rows []batchRow
+}
+
+// newOrder returns the order of rows, which groups divide, and its memory size. It changes rows in place.
+func (p *definitionPool) newOrder(rows []batchRow, groups ...rowGroup) (order *batchOrder, size int) {
+	p.mutex.Lock()
+	if p.set == nil || p.set.size > maxDefinitionSetSize {
+		p.set = new(definitionSet)
+	}
+	order, previousSize := &batchOrder{rows: rows, set: p.set}, p.set.size
+	for _, group := range groups {
+		p.translator.reset(group.definitions, p.set)
+		for index := range group.rows {
+			r := &group.rows[index]
+			r.originCode, r.shapeCode = p.translator.translateOrigin(r.originCode), p.translator.translateShape(r.shapeCode)
+			order.shapeBits |= 1 << min(r.shapeCode, 63)
+		}
+	}
+	order.definitions, size = p.set.definitions, 160+24*len(rows)+p.set.size-previousSize
+	p.set.origins, p.set.size, p.translator.source = nil, p.set.size-definitionOverhead*len(order.origins), nil
+	p.mutex.Unlock()
+	order.sortRows()
+	return order, size
+}
+
+// batchDecoder holds the reusable memory for decoding batches.
+type batchDecoder struct {
+	row.Batch
+	definitions definitions
+	// hashes has those of the shapes, and then those of the shared records.
+	hashes []uint64
+}
+
+var batchDecoderPool = sync.Pool{New: func() any { return new(batchDecoder) }}
+
+// listRows returns the rows of the decoded batch, with codes in d.definitions. It reports whether they agree with the header.
+func (d *batchDecoder) listRows(position row.Position) (rows []batchRow, isValid bool) {
+	defined, hashes := definitions{append(d.definitions.shapes[:0], d.Shapes...), d.definitions.shared[:0], d.definitions.origins[:0]}, d.hashes[:0]
+	for _, shape := range d.Shapes {
 		hashes = append(hashes, row.HashShape(shape))
 	}
-	for _, shared := range batch.Shared {
+	for code, shared := range d.Shared {
 		hashes = append(hashes, row.HashRecord(row.HashShape(shared.Shape), shared.Values))
+		defined.origins = append(defined.origins, origin{d.Sequence, position, d.Node, uint32(code)})
+		defined.shared = append(defined.shared, sharedRecord{uint32(len(defined.shapes)), shared.Values})
+		defined.shapes = append(defined.shapes, shared.Shape)
 	}
+	d.definitions, d.hashes, rows, isValid = defined, hashes, make([]batchRow, len(d.Rows)), true
 	var rowHashSum uint64
-	isValid := batch.BatchHeader == header
-	for rowIndex := range batch.Rows {
-		r := &batch.Rows[rowIndex]
-		b.data = append(b.data, r.Values...)
-		b.rows[rowIndex] = batchRow{r.Time, r.Index, r.Shared, r.Shape, uint32(len(b.data))}
-		rowHashSum += row.HashRow(r.Time, r.Index, hashes[len(batch.Shapes)+int(r.Shared)], row.HashRecord(hashes[r.Shape], r.Values))
-		isValid = isValid && header.MinTime <= r.Time && r.Time <= header.MaxTime && r.Index < row.MaxRequestRows
+	for rowIndex := range d.Rows {
+		r := &d.Rows[rowIndex]
+		rows[rowIndex] = batchRow{r.Time, r.Index, r.Shared, r.Shape, r.ValuesOffset}
+		rowHashSum += row.HashRow(r.Time, r.Index, hashes[len(d.Shapes)+int(r.Shared)], row.HashRecord(hashes[r.Shape], r.Values))
+		isValid = isValid && d.MinTime <= r.Time && r.Time <= d.MaxTime && r.Index < row.MaxRequestRows
 	}
-	if !isValid || rowHashSum != header.RowHashSum {
-		return nil, newCorruptError("shard %d, offset %d: the rows contradict their batch header", position.Shard, position.Offset)
-	}
-	for _, shape := range batch.Shapes {
-		b.shapes = append(b.shapes, b.appendData(shape))
-	}
-	for code, shared := range batch.Shared {
-		b.origins[code] = origin{header.Sequence, position, header.Node, uint32(code)}
-		b.shared[code] = sharedRecord{uint32(len(b.shapes)), b.appendData(shared.Values)}
-		b.shapes = append(b.shapes, b.appendData(shared.Shape))
-	}
-	return b, nil
-}
-
-func (b *batchRows) appendData(data []byte) []byte {
-	b.data = append(b.data, data...)
-	return b.data[len(b.data)-len(data):]
-}
-
-// journalLoader gets the decoded batches, sort orders and token filters of a prefix, for one goroutine.
-type journalLoader struct {
-	*journalPrefix
-	pacer     *pacing.Pacer
-	bytesRead int64
-	// decodedSize counts the encoded bytes of the batches that loadRows has decoded.
-	decodedSize int64
-	isWarming   bool
-	// scratch is a ring of the batches that loadEvictedValues has decoded last.
-	scratch []scratchBatch
-	// wasScratched holds every batch that has been in scratch.
-	wasScratched map[*journalBatch]bool
-	// retained holds the latest batches that the loader decoded, so that a full cache does not cause one read per row.
-	retained     map[*journalBatch]*batchRows
-	retainedSize int
-}
-
-type scratchBatch struct {
-	row.Batch
-	source *journalBatch
-}
-
-// getBulkCache returns the cache for batches and large columns, or nil once the loader has added its share.
-func (l *journalLoader) getBulkCache() *Cache {
-	if l.isWarming || l.index.cache.admitsScan(l.decodedSize) {
-		return l.index.cache
-	}
-	return nil
-}
-
-// loadEvictedValues returns the values of a row of a batch that is not cached. On its first use, the batch is decoded
-// into reused memory, which takes a third of the time and evicts nothing. Its rows were checked when the run was sorted.
-func (l *journalLoader) loadEvictedValues(slice *batchSlice, rowIndex uint32) (values []byte, isFirstUse bool, err error) {
-	batch := slice.journalBatch
-	for index := range l.scratch {
-		if held := &l.scratch[index]; held.source == batch {
-			return held.Rows[rowIndex].Values, false, nil
-		}
-	}
-	if l.wasScratched[batch] || l.retained[batch] != nil || batch.header.DecodedSize > maxScratchBatchSize {
-		rows, err := l.loadRows([]batchSlice{*slice})
-		if err != nil {
-			return nil, false, err
-		}
-		return rows.getValues(rowIndex), false, nil
-	}
-	if l.scratch == nil {
-		l.scratch, l.wasScratched = make([]scratchBatch, scratchBatchCount), map[*journalBatch]bool{}
-	}
-	held := &l.scratch[len(l.wasScratched)%scratchBatchCount]
-	held.source, l.wasScratched[batch] = nil, true
-	if err := l.index.readBatches(l.read, batch.offset, batch.offset+1, func(offset uint32, encoded []byte) error {
-		if l.bytesRead += int64(len(encoded)); held.Decode(encoded) != nil || held.BatchHeader != batch.header {
-			return newCorruptError("shard %d, offset %d: the batch differs from the one that was indexed", l.index.shard, offset)
-		}
-		return nil
-	}); err != nil {
-		return nil, false, err
-	}
-	held.source = batch
-	l.pacer.AddWork(1000 + int(batch.header.DecodedSize)/2)
-	return held.Rows[rowIndex].Values, true, nil
-}
-
-func (l *journalLoader) getRows(batch *journalBatch) *batchRows {
-	if rows := batch.rows.Load(); rows != nil {
-		return rows
-	}
-	return l.retained[batch]
-}
-
-// loadRows returns the decoded batch of batches[0]. If it has to be read, the same read covers the absent batches that
-// directly follow it in batches.
-func (l *journalLoader) loadRows(batches []batchSlice) (first *batchRows, err error) {
-	if first = l.getRows(batches[0].journalBatch); first != nil {
-		return first, nil
-	}
-	from, count := batches[0].offset, 1
-	for count < len(batches) && batches[count].offset == from+uint32(count) && l.getRows(batches[count].journalBatch) == nil {
-		count++
-	}
-	if l.retained == nil || l.retainedSize > maxRetainedSize {
-		l.retained, l.retainedSize = map[*journalBatch]*batchRows{}, 0
-	}
-	err = l.index.readBatches(l.read, from, from+uint32(count), func(offset uint32, encoded []byte) (err error) {
-		batch := batches[offset-from].journalBatch
-		rows := batch.rows.Load()
-		if l.bytesRead += int64(len(encoded)); rows == nil {
-			if rows, err = decodeBatchRows(encoded, batch.header, row.Position{Shard: l.index.shard, Offset: offset}); err != nil {
-				return err
-			}
-			batch.rows.setValue(l.getBulkCache(), rows, rows.getMemorySize(), tierBulk)
-			l.decodedSize += int64(len(encoded))
-			l.pacer.AddWork(1000 + len(rows.data))
-		}
-		l.retained[batch], l.retainedSize = rows, l.retainedSize+rows.getMemorySize()
-		return nil
-	})
-	return l.retained[batches[0].journalBatch], err
+	return rows, isValid && rowHashSum == d.RowHashSum
 }

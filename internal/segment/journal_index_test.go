@@ -67,8 +67,8 @@ func TestJournalFiltersMatchModel(t *testing.T) {
 				request := ScanRequest{Filter: parseQuery(t, generateQuery(random, random.IntN(3))), Range: row.FullRange(), Descending: random.IntN(2) == 0}
 				requireNoError(t, compareScan(t, sources, request, model))
 			}
-			if len(index.runs[0].getFilters()) == 0 || cache.GetMemorySize() > int64(size.cacheSize) {
-				t.Errorf("first run has %d filters, and the cache holds %d bytes", len(index.runs[0].getFilters()), cache.GetMemorySize())
+			if index.derivedSize.Load() == 0 || cache.GetMemorySize() > int64(size.cacheSize) {
+				t.Errorf("filters take %d bytes, and the cache holds %d", index.derivedSize.Load(), cache.GetMemorySize())
 			}
 			if index.ReleaseCache(); cache.GetMemorySize() != 0 {
 				t.Errorf("cache holds %d bytes after ReleaseCache", cache.GetMemorySize())
@@ -79,7 +79,7 @@ func TestJournalFiltersMatchModel(t *testing.T) {
 }
 
 func TestJournalWarmBuildsRequestedFilters(t *testing.T) {
-	batches, request := newNumberedBatch(5*finalRunWeight), ScanRequest{Filter: parseQuery(t, "trace_id=0700000000000000 NOT n8"), Range: row.FullRange()}
+	batches, request := newNumberedBatch(3*maxRunRows), ScanRequest{Filter: parseQuery(t, "trace_id=0700000000000000 NOT n8"), Range: row.FullRange()}
 	index, fields := NewJournalIndex(1, NewCache(1<<30)), AppendFilterFields(nil, request.Filter)
 	if len(fields) != 1 || fields[0].Name != "trace_id" {
 		t.Fatalf("filter fields are %v, expected trace_id", fields)
@@ -92,25 +92,14 @@ func TestJournalWarmBuildsRequestedFilters(t *testing.T) {
 	}
 }
 
-func TestJournalBoundsRunCount(t *testing.T) {
-	for _, rowsPerBatch := range []int{1, 7, 33, 300, 600} {
-		batches, index := newGrowingShard(20_000/rowsPerBatch, rowsPerBatch), NewJournalIndex(1, nil)
-		for length := range batches {
-			if runs := getPrefix(t, index, batches, length+1).(*journalPrefix).runs; len(runs) > 1+(length+1)*rowsPerBatch/finalRunWeight {
-				t.Fatalf("%d batches of %d rows are in %d runs", length+1, rowsPerBatch, len(runs))
-			}
-		}
-	}
-}
-
-func TestJournalIndexesOnlyReachedRuns(t *testing.T) {
+func TestJournalDecodesOnlyReachedBatches(t *testing.T) {
 	batches, index := newGrowingShard(50, 1000), NewJournalIndex(1, nil)
 	source := getPrefix(t, index, batches, len(batches))
 	_, err := Scan([]Source{source}, ScanRequest{Range: row.FullRange(), Descending: true, Limit: 10})
 	requireNoError(t, err)
-	for runIndex, run := range index.runs {
-		if isLast := runIndex == len(index.runs)-1; run.wasSorted.Load() != isLast {
-			t.Errorf("run %d of %d: built is %t", runIndex, len(index.runs), !isLast)
+	for offset, batch := range index.batches {
+		if isLast := offset == len(batches)-1; batch.wasDecoded.Load() != isLast {
+			t.Errorf("batch %d of %d: wasDecoded is %t", offset, len(batches), !isLast)
 		}
 	}
 	model := buildModel(t, batches)

@@ -3,101 +3,115 @@ package segment
 import (
 	"math"
 	"slices"
-	"sort"
+
+	"github.com/tovana/tollway/internal/row"
 )
 
-// lateRun is a copy of the oldest rows of a section, and serves them instead of its runs. Without it, a few late rows in
-// each run would make a scan of any earlier time decode the whole journal. It takes at most one in runsPerSection of the
-// rows, so it is no larger than a run.
-type lateRun struct {
-	// run has one synthetic batch, which stays in memory. It is nil if the runs have no late rows.
-	run *journalRun
-	// endTime is above the time of every row in run, and not above that of any other row of the runs.
-	endTime int64
-}
+// timeSampleCount is the number of rows from which the time span of a section is estimated.
+const timeSampleCount = 512
 
-// getLateRun returns the lateRun that covers the run with that index. Until it is built, the result serves no row.
-func (p *journalPrefix) getLateRun(runIndex int) lateRun {
-	if late := p.runs[runIndex-runIndex%runsPerSection].late.Load(); late != nil {
-		return *late
-	}
-	return lateRun{endTime: math.MinInt64}
-}
-
-// buildLateRun sets the lateRun of runs, which must be final, on the first of them.
-func (l *journalLoader) buildLateRun(runs []*journalRun) error {
-	readers := make([]runReader, len(runs))
-	extent := runExtent{start: runs[0].start, end: runs[len(runs)-1].end, minTime: math.MaxInt64, weight: finalRunWeight}
-	maxTime, rowCount := int64(math.MinInt64), 0
-	for index, run := range runs {
-		order, err := l.loadOrder(run)
-		if err != nil {
-			return err
-		}
-		readers[index] = runReader{loader: l, run: run, order: order}
-		extent.minTime, maxTime, rowCount = min(extent.minTime, run.minTime), max(maxTime, run.maxTime), rowCount+int(run.rowCount)
-	}
-	endTime := findEndTime(readers, rowCount/runsPerSection)
-	if uint64(endTime-extent.minTime) <= uint64(maxTime-endTime) {
-		runs[0].late.Store(&lateRun{endTime: math.MinInt64}) // The oldest rows do not even double the time span.
-		return nil
-	}
-	rows, err := copyRowsBefore(readers, endTime)
-	if err != nil {
-		return err
-	}
-	batch := new(journalBatch)
-	batch.rows.Store(rows)
-	extent.maxTime, extent.rowCount = endTime-1, uint32(len(rows.rows))
-	extent.slices = []batchSlice{{batch, 0, extent.rowCount}}
-	runs[0].late.Store(&lateRun{&journalRun{runExtent: extent}, endTime})
-	return nil
-}
-
-// findEndTime returns the greatest time of a row that at most maxCount rows precede.
-func findEndTime(readers []runReader, maxCount int) int64 {
-	endTime := int64(math.MinInt64)
-	for _, candidates := range readers {
-		times := candidates.order.block.times
-		count := sort.Search(len(times), func(index int) bool {
-			earlierCount := 0
-			for _, reader := range readers {
-				earlierCount += reader.countRowsBefore(times[index])
-			}
-			return earlierCount > maxCount
-		})
-		if count > 0 {
-			endTime = max(endTime, times[count-1])
-		}
-	}
-	return endTime
-}
-
-func (r *runReader) countRowsBefore(time int64) int {
-	count, _ := slices.BinarySearch(r.order.block.times, time)
-	return count
-}
-
-func copyRowsBefore(readers []runReader, endTime int64) (*batchRows, error) {
-	var set definitionSet
-	var codes translator
-	copied := new(batchRows)
-	for _, reader := range readers {
-		order := reader.order
-		codes.reset(&order.dictionary.definitions, &set)
-		for index, reference := range order.references[:reader.countRowsBefore(endTime)] {
-			values, err := reader.loadValues(reference)
+// separateLateRows copies the rows that are far older than the rest of a full section to its late run, and returns the
+// new section. Otherwise a few late rows in each batch would make a scan of any earlier time open the whole journal.
+func (l *journalLoader) separateLateRows(sectionIndex int) (*journalSection, error) {
+	section := l.sections[sectionIndex]
+	var groups []rowGroup
+	for _, run := range section.runs {
+		for _, slice := range run.slices {
+			order, err := l.loadOrder(slice.batch)
 			if err != nil {
 				return nil, err
 			}
-			copied.data = append(copied.data, values...)
-			copied.rows = append(copied.rows, batchRow{
-				order.block.times[index], order.block.indexes[index], codes.translateOrigin(uint32(order.block.originCodes[index])),
-				codes.translateShape(uint32(reference.shapeCode)), uint32(len(copied.data)),
-			})
-			reader.loader.pacer.AddWork(50 + len(values)/4)
+			groups = append(groups, rowGroup{&order.definitions, order.rows[slice.startRow:slice.endRow]})
 		}
 	}
-	copied.definitions, copied.definitionsSize = set.definitions, set.size
-	return copied, nil
+	endTime, lateCount, size := findLateEndTime(groups, section.extent.rowCount), 0, 0
+	for index, group := range groups {
+		if count := slices.IndexFunc(group.rows, func(r batchRow) bool { return r.time >= endTime }); count >= 0 {
+			groups[index].rows = group.rows[:count]
+		}
+		lateCount += len(groups[index].rows)
+	}
+	if section.isWarm = true; 0 < lateCount && lateCount <= maxRunRows {
+		var err error
+		if size, err = l.buildLateRun(&section, groups, lateCount); err != nil {
+			return nil, err
+		}
+		section.lateEndTime = endTime
+	}
+	x := l.index
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if !x.sections[sectionIndex].isWarm {
+		x.sections = slices.Clone(x.sections)
+		x.sections[sectionIndex] = section
+		x.derivedSize.Add(int64(size))
+	}
+	return &x.sections[sectionIndex], nil
+}
+
+// findLateEndTime returns the time before which rows are late: a quarter of the span of the middle nine tenths of the
+// rows before the start of that span. Fewer rows than fit in a run precede it.
+func findLateEndTime(groups []rowGroup, rowCount int) int64 {
+	times, rowIndex := make([]int64, 0, timeSampleCount), 0
+	for _, group := range groups {
+		for ; rowIndex < len(group.rows); rowIndex += rowCount/timeSampleCount + len(times)%3 { // A constant step could be the size of every batch.
+			times = append(times, group.rows[rowIndex].time)
+		}
+		rowIndex -= len(group.rows)
+	}
+	slices.Sort(times)
+	low, high := times[len(times)/20], times[len(times)-1-len(times)/20]
+	margin := int64(uint64(high-low) / 4)
+	return max(low, math.MinInt64+margin) - margin
+}
+
+// buildLateRun moves the rows of groups, which parallels the slices of section, to its late run. It returns the memory
+// size of that.
+func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup, lateCount int) (size int, err error) {
+	var body []byte
+	var lateExtent journalExtent
+	rows, rest := make([]batchRow, 0, lateCount), groups
+	section.runs, section.extent = slices.Clone(section.runs), journalExtent{}
+	for runIndex := range section.runs {
+		run := &section.runs[runIndex]
+		run.slices, run.journalExtent = slices.Clone(run.slices), journalExtent{}
+		for sliceIndex := range run.slices {
+			slice, group := &run.slices[sliceIndex], &rest[sliceIndex]
+			if late := group.rows; len(late) > 0 {
+				rows = append(rows, late...)
+				group.rows = rows[len(rows)-len(late):]
+				lateExtent.addExtent(journalExtent{late[0].time, late[len(late)-1].time, slice.start, slice.end, len(late)})
+				if body, err = l.moveLateRows(body, slice, group.rows); err != nil {
+					return 0, err
+				}
+			}
+			run.addExtent(slice.journalExtent)
+		}
+		rest = rest[len(run.slices):]
+		section.extent.addExtent(run.journalExtent)
+	}
+	batch := new(journalBatch)
+	order, size := l.index.definitions.newOrder(rows, groups...)
+	batch.order.Store(order)
+	batch.body.Store(new(slices.Clone(body)))
+	section.last.addSlice(batch, lateExtent, 0)
+	return size + len(body), nil
+}
+
+// moveLateRows excludes rows, which are copies of its first ones, from slice, and moves their values to the end of lateBody.
+func (l *journalLoader) moveLateRows(lateBody []byte, slice *batchSlice, rows []batchRow) ([]byte, error) {
+	order, err := l.loadOrder(slice.batch)
+	if err != nil {
+		return nil, err
+	}
+	if slice.rowCount -= len(rows); slice.rowCount > 0 {
+		slice.minTime = order.rows[slice.startRow+len(rows)].time
+	}
+	body, err := l.loadBody(slice.batch)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		values := rows[index].getValues(body)
+		rows[index].valuesOffset, lateBody = uint32(len(lateBody)), row.AppendBytes(lateBody, values)
+		l.pacer.AddWork(300 + len(values)/4)
+	}
+	return lateBody, err
 }

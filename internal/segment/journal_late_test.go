@@ -40,13 +40,13 @@ func TestJournalLateRunsMatchModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 6))
-			batches := generateLateShard(random, 24*finalRunWeight, size.maxBatchRows, size.maxLateness)
+			batches := generateLateShard(random, 18*maxRunRows, size.maxBatchRows, size.maxLateness)
 			index := NewJournalIndex(2, NewCache(1<<30))
 			lengths := []int{1, len(batches) / 3, len(batches)}
 			earlySource := getPrefix(t, index, batches, lengths[1])
 			requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
-			if late := index.runs[0].late.Load(); late == nil || late.run == nil {
-				t.Fatalf("the first of %d runs has no late run", len(index.runs))
+			if index.sections[0].last.rowCount == 0 {
+				t.Fatal("the first section has no late run")
 			}
 			compareRandomScans(t, random, []Source{earlySource}, buildModel(t, batches[:lengths[1]]), 3)
 			for _, length := range lengths {
@@ -59,12 +59,12 @@ func TestJournalLateRunsMatchModel(t *testing.T) {
 }
 
 func TestJournalServesLateRowsWithoutReading(t *testing.T) {
-	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 20*finalRunWeight, 30, 1<<50)
+	batches := generateLateShard(rand.New(rand.NewPCG(1, 7)), 5*maxRunRows, 30, 1<<50)
 	index := NewJournalIndex(2, nil)
 	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
-	source := getPrefix(t, index, nil, int(index.runs[runsPerSection-1].end))
+	source := getPrefix(t, index, nil, int(index.sections[0].extent.end))
 	result, err := Scan([]Source{source}, ScanRequest{Range: row.NewTimeRange(-1<<60, 0)})
-	if requireNoError(t, err); len(result.Matches) < 500 || result.BlocksScanned != 1 || result.BytesRead > 0 {
-		t.Errorf("scan found %d matches with %+v, expected at least 500 from one run and no read", len(result.Matches), result.Stats)
+	if requireNoError(t, err); len(result.Matches) < 200 || result.BlocksScanned != 1 || result.BytesRead > 0 {
+		t.Errorf("scan found %d matches with %+v, expected at least 200 from one run and no read", len(result.Matches), result.Stats)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/pacing"
 	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
@@ -28,8 +29,7 @@ func newVerdict(isMatch bool) verdict {
 // predicateMatcher evaluates a predicate at most once per column entry and shared record.
 type predicateMatcher struct {
 	*filter.Predicate
-	buffer   []byte
-	untested []uint16
+	buffer []byte
 
 	dictionary *dictionary
 	bindings   shapeBindings
@@ -55,14 +55,6 @@ type predicateMatcher struct {
 
 func (m *predicateMatcher) selectRows(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
 	m.bindDictionary(reader.dictionary)
-	if m.hasOwnField && reader.journal != nil {
-		return m.selectRunRows(reader, rows, expected)
-	}
-	return m.selectBlockRows(reader, rows, expected)
-}
-
-// selectBlockRows is selectRows from columns and shared records.
-func (m *predicateMatcher) selectBlockRows(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
 	if m.hasOwnField {
 		if err := m.bindBlock(reader); err != nil {
 			return nil, err
@@ -100,33 +92,11 @@ func (m *predicateMatcher) selectOrigins(reader *partReader, rows []uint16, expe
 	return keepRows(rows, func(rowIndex uint16) bool { return verdicts[originCodes[rowIndex]] == expected })
 }
 
-// selectRecords is selectRows from the records of a run of a journal.
-func (m *predicateMatcher) selectRecords(reader *partReader, rows []uint16, expected bool) ([]uint16, error) {
-	references, keptCount := reader.journal.order.references, 0
-	for _, rowIndex := range rows {
-		isMatch, positions := false, m.bindings.getPositions(uint32(references[rowIndex].shapeCode))
-		if len(positions) > 0 {
-			values, err := reader.journal.loadValues(references[rowIndex])
-			if err != nil {
-				return nil, err
-			}
-			isMatch = m.matchesRecord(reader, positions, values)
-		}
-		if len(m.originVerdicts) > 0 && !isMatch && (len(positions) == 0 || m.Scope != filter.ScopeBare) {
-			isMatch = m.matchesOrigin(reader, reader.block.originCodes[rowIndex])
-		}
-		if rows[keptCount] = rowIndex; isMatch == expected {
-			keptCount++
-		}
-	}
-	return rows[:keptCount], nil
-}
-
-func (m *predicateMatcher) matchesRecord(reader *partReader, positions []fieldPosition, values []byte) bool {
+func matchesRecord(predicate *filter.Predicate, pacer *pacing.Pacer, positions []fieldPosition, values []byte) bool {
 	for _, position := range positions {
 		var value row.Value
 		value, values = position.cutValue(values)
-		if reader.pacer.AddWork(50 + 2*len(value.Data)); m.Matches(value) {
+		if pacer.AddWork(50 + 2*len(value.Data)); predicate.Matches(value) {
 			return true
 		}
 	}
@@ -167,7 +137,7 @@ func (m *predicateMatcher) testOrigin(reader *partReader, originCode uint16) {
 		return
 	}
 	if shared := &m.dictionary.shared[o.sharedCode]; m.sharedVerdicts[o.sharedCode] == verdictUnknown {
-		m.sharedVerdicts[o.sharedCode] = newVerdict(m.matchesRecord(reader, m.bindings.getPositions(shared.shapeCode), shared.values))
+		m.sharedVerdicts[o.sharedCode] = newVerdict(matchesRecord(m.Predicate, reader.pacer, m.bindings.getPositions(shared.shapeCode), shared.values))
 	}
 	m.originVerdicts[originCode] = m.sharedVerdicts[o.sharedCode]
 }

@@ -57,7 +57,10 @@ func NewProjector(projection Projection) *Projector {
 // ProjectRows is like Fetch, but calls visit with the number of each row's projection. projected is nil unless the
 // number is new.
 func (p *Projector) ProjectRows(source Source, keys []row.Key, visit func(number int, projected *row.Row)) error {
-	find, dictionaries := source.newRowFinder(new(pacing.Pacer)), map[*dictionary]*dictionaryProjection{}
+	if prefix, isJournal := source.(*journalPrefix); isJournal {
+		return p.projectJournalRows(prefix, keys, visit)
+	}
+	find, dictionaries := source.(*Part).newRowFinder(new(pacing.Pacer)), map[*dictionary]*dictionaryProjection{}
 	for index := range keys {
 		key := &keys[index]
 		reader, rowIndex, err := find.requireRow(key)
@@ -70,25 +73,30 @@ func (p *Projector) ProjectRows(source Source, keys []row.Key, visit func(number
 			derived = p.projectDictionary(d)
 			dictionaries[d] = derived
 		}
-		if derived.sharedNumbers[sharedCode] == 0 {
-			p.selectFields(&p.projected.Shared, d.getShared(sharedCode))
-			number, _ := p.numberRecord(p.sharedNumbers, 0, p.projected.Shared)
-			derived.sharedNumbers[sharedCode] = number + 1
-		}
 		if err := p.projectOwnRecord(reader, rowIndex, derived); err != nil {
 			return err
 		}
-		if p.Node {
-			p.projected.Key.Node = key.Node
-		}
-		if number, isNew := p.numberRecord(p.rowNumbers, uint64(derived.sharedNumbers[sharedCode])<<32|uint64(p.projected.Key.Node), p.projected.Own); isNew {
-			p.selectFields(&p.projected.Shared, d.getShared(sharedCode))
-			visit(number, &p.projected)
-		} else {
-			visit(number, nil)
-		}
+		p.visitRow(key.Node, &d.definitions, sharedCode, derived.sharedNumbers, visit)
 	}
 	return nil
+}
+
+// visitRow completes the projection of a row whose own record is in p.projected, and passes it to visit.
+func (p *Projector) visitRow(node row.NodeID, d *definitions, sharedCode uint32, sharedNumbers []int, visit func(number int, projected *row.Row)) {
+	if sharedNumbers[sharedCode] == 0 {
+		p.selectFields(&p.projected.Shared, d.getShared(sharedCode))
+		number, _ := p.numberRecord(p.sharedNumbers, 0, p.projected.Shared)
+		sharedNumbers[sharedCode] = number + 1
+	}
+	if p.Node {
+		p.projected.Key.Node = node
+	}
+	if number, isNew := p.numberRecord(p.rowNumbers, uint64(sharedNumbers[sharedCode])<<32|uint64(p.projected.Key.Node), p.projected.Own); isNew {
+		p.selectFields(&p.projected.Shared, d.getShared(sharedCode))
+		visit(number, &p.projected)
+	} else {
+		visit(number, nil)
+	}
 }
 
 // numberRecord returns the number of the pair of prefix and record in numbers, and adds it if it is new.
@@ -121,14 +129,7 @@ func (p *Projector) projectDictionary(d *dictionary) *dictionaryProjection {
 // projectOwnRecord sets p.projected.Own.
 func (p *Projector) projectOwnRecord(reader *partReader, rowIndex int, derived *dictionaryProjection) error {
 	own := &p.projected.Own
-	if own.Reset(); reader.journal != nil {
-		if len(derived.positions[reader.journal.order.references[rowIndex].shapeCode]) == 0 {
-			return nil
-		}
-		record, err := reader.readRecord(rowIndex, nil)
-		p.selectFields(own, record)
-		return err
-	}
+	own.Reset()
 	layout := reader.block.rows[rowIndex]
 	shape := &reader.block.shapes[layout.shapeIndex]
 	for _, position := range derived.positions[shape.code] {

@@ -9,10 +9,8 @@ import (
 	"github.com/tovana/tollway/internal/segment/pacing"
 )
 
-// partReader holds one block of a part and its dictionary, for one goroutine. If journal is set instead of part,
-// the block is a run of a journal.
+// partReader holds one block of a part and its dictionary, for one goroutine.
 type partReader struct {
-	journal   *runReader
 	part      *Part
 	cache     *Cache
 	pacer     *pacing.Pacer
@@ -113,9 +111,6 @@ func (r *partReader) getField(columnIndex int) field {
 func (r *partReader) loadColumn(columnIndex int) (values *column.Column, err error) {
 	if values = r.block.decoded[columnIndex].Load(); values != nil {
 		return values, nil
-	}
-	if r.journal != nil {
-		return r.journal.loadColumn(columnIndex)
 	}
 	values = new(column.Column)
 	if err = r.decodeColumn(columnIndex, values); err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) {

@@ -14,7 +14,6 @@ import (
 // Source is a sorted set of rows: a *Part, or the result of JournalIndex.GetPrefix.
 type Source interface {
 	addCursors(s *scanner, sourceIndex int)
-	newRowFinder(pacer *pacing.Pacer) rowFinder
 }
 
 // ScanRequest selects rows. Every field but Range is optional.
@@ -78,11 +77,9 @@ type scanner struct {
 	pacer   pacing.Pacer
 	stats   Stats
 	cursors []*cursor
-	// added holds the cursors that are not yet in the heap.
-	added []*cursor
-	// unusedScans holds the state of exhausted cursors of runs.
-	unusedScans []*partScan
-	filterKey   string
+	// journals holds the scans of journals, until the end of the scan.
+	journals  []*journalScan
+	filterKey string
 	// matchCount counts the matches among stats.RowsScanned.
 	matchCount int64
 }
@@ -91,6 +88,7 @@ type scanner struct {
 // between copies of one key. Every error is a *SourceError.
 func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 	s := &scanner{ScanRequest: request, pacer: pacing.Pacer{Yield: request.Yield}}
+	defer s.releaseJournals()
 	if s.Filter == nil {
 		s.Filter = &filter.Expression{Operator: filter.OperatorAll}
 	}
@@ -99,7 +97,6 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 			source.addCursors(s, sourceIndex)
 		}
 	}
-	s.cursors, s.added = s.added, nil
 	heap.Init(s)
 	result := ScanResult{Matches: s.Buffer[:0], Remaining: row.Range{Low: s.Range.High, High: s.Range.High}}
 	// The scan can stop only at a bound other than lastBound, which is that of the last match or the range's start.
@@ -133,10 +130,6 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 		} else if len(s.cursors) > 1 {
 			heap.Fix(s, 0)
 		}
-		for _, added := range s.added {
-			heap.Push(s, added)
-		}
-		s.added = s.added[:0]
 	}
 	result.Stats = s.stats
 	return result, nil
@@ -147,7 +140,7 @@ func (s *scanner) addCursor(c cursor, minTime, maxTime int64) {
 	if s.Range.OverlapsTimes(minTime, maxTime) {
 		c.bound = s.getStartBound()
 		c.raiseBound(s, minTime, maxTime)
-		s.added = append(s.added, new(c))
+		s.cursors = append(s.cursors, new(c))
 	}
 }
 

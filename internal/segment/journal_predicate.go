@@ -1,0 +1,181 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync"
+
+	"github.com/tovana/tollway/internal/filter"
+	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment/scratch"
+)
+
+// A predicate that has to test over 1/wholeZoneDivisor of a zone's rows tests all, so that later scans can skip the zone.
+const wholeZoneDivisor = 4
+
+// journalPredicate evaluates one predicate for one scan of a prefix.
+type journalPredicate struct {
+	*filter.Predicate
+	loader      *journalLoader
+	usesFilters bool
+	tokens      requiredTokens
+	results     *predicateResults
+	// sections is indexed by section, and is filled on first use.
+	sections []predicateSection
+	field    fieldReader
+	// sharedVerdicts is indexed by the codes of field.set.
+	sharedVerdicts []verdict
+	buffer         []byte
+}
+
+type predicateSection struct {
+	*sectionResults
+	// filters is nil if the predicate has no use for them.
+	filters *fieldFilters
+}
+
+var journalPredicatePool = sync.Pool{New: func() any { return new(journalPredicate) }}
+
+func newJournalPredicate(predicate *filter.Predicate, loader *journalLoader, cache *Cache, isNegated bool) *journalPredicate {
+	p := journalPredicatePool.Get().(*journalPredicate)
+	p.Predicate, p.loader, p.usesFilters = predicate, loader, !isNegated && hasRequiredTokens(predicate)
+	p.results, p.sections = loadPredicateResults(cache, predicate.Text), scratch.Resize(p.sections, len(loader.sections)+1)
+	p.field.setField(filter.Field{Scope: predicate.Scope, Name: predicate.Name})
+	return p
+}
+
+func (p *journalPredicate) release() {
+	clear(p.sections)
+	p.Predicate, p.loader, p.results, p.tokens = nil, nil, nil, requiredTokens{}
+	journalPredicatePool.Put(p)
+}
+
+func (p *journalPredicate) getSection(sectionIndex int) *predicateSection {
+	section := &p.sections[sectionIndex]
+	if section.sectionResults == nil {
+		layout := p.loader.getSection(sectionIndex)
+		section.sectionResults = p.results.getSection(sectionIndex)
+		if p.usesFilters && bits.TrailingZeros32(^section.probedRuns.Load()) < layout.countFinalRuns() {
+			section.filters = layout.filters.getField(p.field.field)
+		}
+	}
+	return section
+}
+
+func (p *journalPredicate) buildFilter(run runLocation) (bool, error) {
+	return p.loader.buildFilter(run.section, run.runIndex, p.sections[run.sectionIndex].filters)
+}
+
+// findZones is journalEvaluator.findZones.
+func (p *journalPredicate) findZones(sectionIndex int, expected bool, found *zoneCandidates) {
+	section := p.getSection(sectionIndex)
+	if p.loader.pacer.AddWork(100); section.filters != nil {
+		p.probeFilters(section)
+	}
+	for runIndex := range found.byTokens {
+		if expected {
+			found.byTokens[runIndex] = ^section.prunedZones[runIndex].Load()
+			found.byResults[runIndex] = found.byTokens[runIndex] &^ section.falseZones[runIndex].Load()
+		} else {
+			found.byTokens[runIndex], found.byResults[runIndex] = ^zoneMask(0), ^section.trueZones[runIndex].Load()
+		}
+	}
+}
+
+// probeFilters adds the verdicts of new token filters to section. It stores them last, because each store would wait
+// for the cache misses before it.
+func (p *journalPredicate) probeFilters(section *predicateSection) {
+	newRuns := section.filters.builtRuns.Load() &^ section.probedRuns.Load()
+	if newRuns == 0 {
+		return
+	}
+	var zones sectionZones
+	for runs := newRuns; runs != 0; runs &= runs - 1 {
+		runIndex := bits.TrailingZeros32(runs)
+		zones[runIndex] = section.filters.runs[runIndex].findZones(p.Predicate, &p.tokens)
+	}
+	for runs := newRuns; runs != 0; runs &= runs - 1 {
+		runIndex := bits.TrailingZeros32(runs)
+		section.prunedZones[runIndex].Store(^zones[runIndex])
+	}
+	section.probedRuns.Or(newRuns)
+	p.loader.pacer.AddWork(100 * bits.OnesCount32(newRuns))
+}
+
+// selectRows returns those of rows that match. It tests only those that no scan has tested yet.
+func (p *journalPredicate) selectRows(z *journalZone, rows rowMask) (rowMask, error) {
+	section := p.sections[z.sectionIndex].sectionResults
+	tested, matched := section.getZone(z.runIndex, z.zone)
+	if untested := rows &^ tested; untested != 0 {
+		if wholeZoneDivisor*bits.OnesCount64(rows|tested) > bits.OnesCount64(z.allRows) {
+			untested = z.allRows &^ tested
+		}
+		newlyTested, newlyMatched, err := p.testRows(z, untested)
+		if err != nil {
+			return 0, err
+		}
+		matched |= newlyMatched
+		p.results.setZone(section, z, tested|newlyTested, matched)
+	}
+	return rows & matched, nil
+}
+
+// testRows tests rows, or the whole zone if only its shared records have the field.
+func (p *journalPredicate) testRows(z *journalZone, rows rowMask) (tested, matched rowMask, err error) {
+	order := z.order
+	if p.field.set != order.set {
+		p.sharedVerdicts = p.sharedVerdicts[:0]
+	}
+	p.sharedVerdicts = extendSlice(p.sharedVerdicts, len(order.shared))
+	body, err := p.field.openBatch(p.loader, z.slice.batch, order)
+	if err != nil {
+		return 0, 0, err
+	}
+	if body == nil {
+		return z.allRows, p.selectOrigins(z), nil
+	}
+	for rest := rows; rest != 0; rest &= rest - 1 {
+		r := &order.rows[z.startRow+bits.TrailingZeros64(rest)]
+		positions := p.field.getPositions(r.shapeCode)
+		if len(positions) > 0 && p.matchesRecord(positions, r.getValues(body)) ||
+			(len(positions) == 0 || p.Scope != filter.ScopeBare) && p.matchesOrigin(order, r.originCode) {
+			matched |= rest & -rest
+		}
+	}
+	return rows, matched, nil
+}
+
+// selectOrigins returns the rows of a zone whose origins match.
+func (p *journalPredicate) selectOrigins(z *journalZone) (matched rowMask) {
+	rows := z.order.rows[z.startRow:][:bits.Len64(z.allRows)]
+	for start, end := 0, len(rows); start < len(rows); start = end {
+		var originCode uint32
+		if len(z.order.origins) > 1 {
+			for originCode, end = rows[start].originCode, start+1; end < len(rows) && rows[end].originCode == originCode; {
+				end++
+			}
+		}
+		if p.matchesOrigin(z.order, originCode) {
+			matched |= getBitRange(start, end)
+		}
+	}
+	return matched
+}
+
+// matchesOrigin reports whether the shared record of an origin matches, or for ScopeNode its node.
+func (p *journalPredicate) matchesOrigin(order *batchOrder, originCode uint32) bool {
+	o := &order.origins[originCode]
+	if p.Scope == filter.ScopeNode {
+		p.buffer = binary.AppendVarint(p.buffer[:0], int64(o.node))
+		return p.Matches(row.Value{Kind: row.KindInt, Data: p.buffer})
+	}
+	if p.sharedVerdicts[o.sharedCode] == verdictUnknown {
+		shared := &order.shared[o.sharedCode]
+		p.sharedVerdicts[o.sharedCode] = newVerdict(p.matchesRecord(p.field.getPositions(shared.shapeCode), shared.values))
+	}
+	return p.sharedVerdicts[o.sharedCode] == verdictTrue
+}
+
+func (p *journalPredicate) matchesRecord(positions []fieldPosition, values []byte) bool {
+	return matchesRecord(p.Predicate, p.loader.pacer, positions, values)
+}
