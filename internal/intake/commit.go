@@ -105,13 +105,9 @@ func (c *commit) getTransferTime() time.Duration {
 func (c *commit) appendTo(shard *catalog.Shard) outcome {
 	startTime := time.Now()
 	err := c.writer.Journal.Append(c.ctx, shard, c.batch.encoded, c.batch.requestShards...)
-	c.writer.lastAttemptEnd.Store(int64(time.Since(c.writer.startTime)))
+	c.writer.latency.recordAttempt(startTime, c.getTransferTime(), err == nil)
 	if err == nil {
 		c.writer.getHealth(shard).commitCount.Add(1)
-		latency := time.Since(startTime)
-		c.writer.latency.AddSample(latency - c.getTransferTime())
-		c.writer.latencyFloor.addSample(latency)
-		c.writer.slowStreak.addSample(latency)
 	}
 	return outcome{shard, err}
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/journal"
 )
 
 const (
@@ -21,96 +21,63 @@ const (
 	minSlowPeriods = 4
 	// congestionTimeout is the time without an attempt to commit after which the latest latencies no longer count.
 	congestionTimeout = 2 * time.Second
-	// minRateInterval keeps one request between two close samples from looking like a burst.
-	minRateInterval = 250 * time.Millisecond
 )
 
 // IsSlow reports whether this writer's latest commits were slow over all shards.
-func (w *Writer) IsSlow() bool { return w.latency.GetTypical() > slowLatency }
+func (w *Writer) IsSlow() bool {
+	isSlow, _ := w.latency.classifyLoad()
+	return isSlow
+}
 
 // IsCongested reports whether this writer's latest commits were far slower than its disks and links are when idle.
 func (w *Writer) IsCongested() bool {
-	typical := w.latency.GetTypical()
-	return typical > congestedLatency && typical > congestionFactor*w.latencyFloor.getFloor() && w.slowStreak.getPeriodCount() >= minSlowPeriods &&
-		time.Since(w.startTime)-time.Duration(w.lastAttemptEnd.Load()) < congestionTimeout
+	_, isCongested := w.latency.classifyLoad()
+	return isCongested
 }
 
-// latencyFloor is the least latency of the current and the previous floorPeriod.
-type latencyFloor struct {
-	mutex             sync.Mutex
-	startTime         time.Time
-	current, previous time.Duration
+// latencyMonitor follows the latency of a writer's attempts to commit.
+type latencyMonitor struct {
+	journal.LatencyEstimate
+
+	mutex          sync.Mutex
+	lastAttemptEnd time.Time // whatever its result
+	// The floors are the least latencies of two floorPeriods.
+	floorStart                  time.Time
+	currentFloor, previousFloor time.Duration
+	// A slowPeriod starts with a commit's end. slowExcess is the number of its slow commits, less that of the others.
+	periodStart                 time.Time
+	slowExcess, slowPeriodCount int
 }
 
-func (f *latencyFloor) addSample(latency time.Duration) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if time.Since(f.startTime) > floorPeriod {
-		f.startTime, f.previous, f.current = time.Now(), cmp.Or(f.current, latency), latency
+// recordAttempt records an attempt that has just ended. transferTime is the part of its latency that its size explains.
+func (m *latencyMonitor) recordAttempt(startTime time.Time, transferTime time.Duration, isCommitted bool) {
+	now := time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lastAttemptEnd = now; !isCommitted {
+		return
 	}
-	f.current = min(f.current, latency)
-}
-
-func (f *latencyFloor) getFloor() time.Duration {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return min(f.current, f.previous)
-}
-
-// slowStreak counts the consecutive periods in which most commits took over congestedLatency. A period starts with a
-// commit's end.
-type slowStreak struct {
-	mutex     sync.Mutex
-	startTime time.Time
-	// slowExcess is the number of slow commits of the current period, less that of the others.
-	slowExcess, periodCount int
-}
-
-func (s *slowStreak) addSample(latency time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if time.Since(s.startTime) > slowPeriod {
-		if s.periodCount++; s.slowExcess <= 0 {
-			s.periodCount = 0
+	latency := now.Sub(startTime)
+	m.AddSample(latency - transferTime)
+	if now.Sub(m.floorStart) > floorPeriod {
+		m.floorStart, m.previousFloor, m.currentFloor = now, cmp.Or(m.currentFloor, latency), latency
+	}
+	m.currentFloor = min(m.currentFloor, latency)
+	if now.Sub(m.periodStart) > slowPeriod {
+		if m.slowPeriodCount++; m.slowExcess <= 0 {
+			m.slowPeriodCount = 0
 		}
-		s.startTime, s.slowExcess = time.Now(), 0
+		m.periodStart, m.slowExcess = now, 0
 	}
-	s.slowExcess += cmp.Compare(latency, congestedLatency)
+	m.slowExcess += cmp.Compare(latency, congestedLatency)
 }
 
-func (s *slowStreak) getPeriodCount() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.periodCount
-}
-
-// rateMeter counts the rows that clients offer to each group. Unlike the committed rows, they show the demand on a
-// group whose shards are saturated.
-type rateMeter struct {
-	mutex     sync.Mutex
-	startTime time.Time
-	counts    map[row.GroupID]float32
-}
-
-func (m *rateMeter) addBatch(group row.GroupID, encoded []byte) {
-	header, _ := row.ParseBatchHeader(encoded) // This writer has just encoded it.
+func (m *latencyMonitor) classifyLoad() (isSlow, isCongested bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.counts == nil {
-		m.counts = map[row.GroupID]float32{}
+	if time.Since(m.lastAttemptEnd) >= congestionTimeout {
+		return false, false
 	}
-	m.counts[group] += float32(header.RowCount)
-}
-
-// TakeRowRates returns the rows per second that were offered to each group since the previous call.
-func (w *Writer) TakeRowRates() map[row.GroupID]float32 {
-	m := &w.offered
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	rates, seconds := m.counts, max(time.Since(m.startTime), minRateInterval).Seconds()
-	for group := range rates {
-		rates[group] /= float32(seconds)
-	}
-	m.counts, m.startTime = nil, time.Now()
-	return rates
+	typical, floor := m.GetTypical(), min(m.currentFloor, m.previousFloor)
+	return typical > slowLatency, typical > max(congestedLatency, congestionFactor*floor) && m.slowPeriodCount >= minSlowPeriods
 }

@@ -44,6 +44,9 @@ func TestCongestionEndsWithTheAppends(t *testing.T) {
 		if time.Sleep(5 * time.Second); !wasCongested || f.writer.IsCongested() {
 			f.Errorf("IsCongested is %t after slow commits and %t after 5 s without one, expected true and false", wasCongested, f.writer.IsCongested())
 		}
+		if f.writer.IsSlow() {
+			f.Errorf("IsSlow is true after 5 s without a commit")
+		}
 	})
 }
 

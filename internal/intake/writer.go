@@ -52,16 +52,10 @@ type Writer struct {
 	bytesInFlight *semaphore.Weighted
 	hedgeBudget   hedgeBudget
 	offered       rateMeter
-	latency       journal.LatencyEstimate // of one attempt
-	latencyFloor  latencyFloor
-	slowStreak    slowStreak
+	latency       latencyMonitor
 	sequencers    sync.Map  // row.NodeID to *sequencerHealth
 	requests      sync.Pool // of *row.Request
 	commits       sync.Pool // of *commit
-
-	// lastAttemptEnd is the time.Duration from startTime to the end of the latest attempt, whatever its result.
-	lastAttemptEnd atomic.Int64
-	startTime      time.Time
 
 	appendSeconds                                            prometheus.Histogram
 	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter
@@ -79,7 +73,6 @@ func NewWriter(config Config) *Writer {
 	}
 	return &Writer{
 		Config:        config,
-		startTime:     time.Now(),
 		bytesInFlight: semaphore.NewWeighted(maxBytesInFlight),
 		appendSeconds: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "tollway_intake_append_seconds", Help: "Time to decode and commit one successful request.",
