@@ -87,7 +87,7 @@ func (n *node) startFrontend() (*frontend, error) {
 		BaseContext: func(net.Listener) context.Context { return httpbody.WithBudget(context.Background()) },
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			limitUnsentBytes(connection)
-			return ctx
+			return httpbody.WithConnection(ctx, connection)
 		},
 		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
 	}

@@ -17,8 +17,8 @@ const (
 
 // Budget bounds the memory of a server's request bodies. A read waits while other bodies use it, and the transport's
 // flow control then stops the client. Buffers count as they grow, so a stalled client holds at most maxGrowthFactor
-// times what it has sent. Growing buffers could deadlock, so one request at a time may exceed the budget. The zero value
-// is ready.
+// times what it has sent, and only until another request waits. Growing buffers could deadlock, so one request at a time
+// may exceed the budget. The zero value is ready.
 type Budget struct {
 	requestCount atomic.Uint64
 
@@ -26,6 +26,7 @@ type Budget struct {
 	usedSize int
 	exempt   *reservation   // the one that may exceed budgetSize, or nil
 	waiting  []*reservation // oldest request first
+	stalled  []*reservation // those that are interrupted if a request waits
 }
 
 type budgetKey struct{}
@@ -39,9 +40,15 @@ func WithBudget(ctx context.Context) context.Context {
 type reservation struct {
 	budget        *Budget
 	requestNumber uint64
+	interrupt     func(cause error)
 	// The budget's mutex guards the rest.
 	size, requestedSize int
 	granted             chan struct{}
+	isInterrupted       bool
+}
+
+func (r *reservation) removeFrom(list []*reservation) []*reservation {
+	return slices.DeleteFunc(list, func(other *reservation) bool { return other == r })
 }
 
 // grow waits until size more bytes are reserved. The caller must call release even after an error.
@@ -82,7 +89,7 @@ func (r *reservation) release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if r.requestedSize > 0 {
-		b.waiting = slices.DeleteFunc(b.waiting, func(other *reservation) bool { return other == r })
+		b.waiting = r.removeFrom(b.waiting)
 	}
 	if b.usedSize -= r.size; b.exempt == r {
 		b.exempt = nil
@@ -95,6 +102,7 @@ func (b *Budget) grantLocked() {
 		next := b.waiting[0]
 		if b.usedSize+next.requestedSize > budgetSize {
 			if b.exempt = cmp.Or(b.exempt, next); b.exempt != next {
+				b.interruptStalledLocked()
 				return
 			}
 		}
@@ -103,4 +111,12 @@ func (b *Budget) grantLocked() {
 		close(next.granted)
 		b.waiting = slices.Delete(b.waiting, 0, 1)
 	}
+}
+
+func (b *Budget) interruptStalledLocked() {
+	for _, stalled := range b.stalled {
+		stalled.isInterrupted = true
+		stalled.interrupt(errStalled)
+	}
+	b.stalled = nil
 }

@@ -45,6 +45,9 @@ func (b *Budget) Read(ctx context.Context, stream io.Reader, declaredSize int64,
 		return nil, nil, errTooLarge
 	}
 	memory := &reservation{budget: b, requestNumber: b.requestCount.Add(1)}
+	if memory.interrupt, _ = ctx.Value(interruptKey{}).(func(error)); memory.interrupt != nil {
+		stream = &stallDetector{stream: stream, memory: memory}
+	}
 	if body, err = memory.readAll(ctx, stream, int(declaredSize), UnbudgetedSize); err != nil {
 		// A transport error has no code, so it is Unavailable and the client retries.
 		err = failure.Errorf(failure.GetCode(err), "read request: %w", err)

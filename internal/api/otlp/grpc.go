@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -90,10 +91,11 @@ type transportStream interface {
 // readMessage returns the call's decompressed request, like httpbody.Read. Its errors are gRPC statuses.
 func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, release func(), err error) {
 	stream := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
-	defer time.AfterFunc(messageTimeout, func() {
+	interrupt := func(cause error) {
 		// This ends ctx and the read. It fails only if the call has already ended.
-		_ = stream.WriteStatus(status.Newf(codes.Unavailable, "read request: message was not received within %v", messageTimeout))
-	}).Stop()
+		_ = stream.WriteStatus(status.Newf(codes.Unavailable, "read request: %v", cause))
+	}
+	defer time.AfterFunc(messageTimeout, func() { interrupt(fmt.Errorf("message was not received within %v", messageTimeout)) }).Stop()
 	var header [5]byte // a flag for compression, and the size
 	if err := stream.ReadMessageHeader(header[:]); err != nil {
 		return nil, nil, status.Errorf(codes.Unavailable, "read message header: %v", err)
@@ -104,31 +106,39 @@ func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, rel
 			return nil, nil, status.Errorf(codes.Internal, "compressed flag %d is invalid with grpc-encoding %q", header[0], compression)
 		}
 	}
-	body, release, err = budget.Read(ctx, io.LimitReader(streamReader{stream}, size), size, compression)
+	message := io.MultiReader(io.LimitReader(&streamReader{stream, maxReadSize}, size), endReader{stream})
+	body, release, err = budget.Read(httpbody.WithInterrupt(ctx, interrupt), message, size, compression)
 	if err != nil && failure.GetCode(err) == failure.InvalidRequest {
-		return nil, nil, status.Error(codes.Internal, err.Error()) // gRPC specifies this code for corrupt compression.
+		return nil, nil, status.Error(codes.Internal, err.Error()) // gRPC specifies this code for corrupt compression and extra messages.
 	} else if err != nil {
 		return nil, nil, GetStatus(err).Err()
 	}
-	// An OK would also acknowledge the rows of any further message.
-	switch err = stream.ReadMessageHeader(header[:1]); {
-	case errors.Is(err, io.EOF):
-		return body, release, nil
-	case err == nil:
-		err = status.Error(codes.Internal, "call has data after its message, expected exactly one message")
-	default:
-		err = status.Errorf(codes.Unavailable, "read the end of the call: %v", err)
-	}
-	release()
-	return nil, nil, err
+	return body, release, nil
 }
 
-// streamReader fills each buffer up to maxReadSize, so it must not be read beyond the end of the message.
-type streamReader struct{ stream transportStream }
+// endReader is empty, and waits for the end of the call. An OK would also acknowledge the rows of any further message.
+type endReader struct{ stream transportStream }
 
-func (r streamReader) Read(buffer []byte) (int, error) {
-	data, err := r.stream.Read(min(len(buffer), maxReadSize))
+func (r endReader) Read([]byte) (int, error) {
+	if err := r.stream.ReadMessageHeader(make([]byte, 1)); err != nil {
+		return 0, err
+	}
+	return 0, failure.Errorf(failure.InvalidRequest, "call has data after its message, expected exactly one message")
+}
+
+// streamReader fills each buffer up to readSize, so it must not be read beyond the end of the message.
+type streamReader struct {
+	stream transportStream
+	// readSize follows the client's rate. A read shows no progress until it ends, so a long one would look like a stall.
+	readSize int
+}
+
+func (r *streamReader) Read(buffer []byte) (int, error) {
+	startTime := time.Now()
+	data, err := r.stream.Read(min(len(buffer), r.readSize))
 	defer data.Free()
+	sizePerTimeout := float64(data.Len()) * float64(httpbody.StallTimeout) / float64(time.Since(startTime)+1)
+	r.readSize = int(min(max(sizePerTimeout/2, httpbody.UnbudgetedSize), maxReadSize))
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
