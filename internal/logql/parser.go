@@ -83,14 +83,18 @@ func (p *parser) buildPipeline() (*Pipeline, error) {
 
 // ParseDuration parses a positive duration in Prometheus's or Go's syntax, such as 1d or 1.5s.
 func ParseDuration(text string) (time.Duration, error) {
-	duration, err := time.ParseDuration(text)
-	if parsed, modelErr := model.ParseDuration(text); modelErr == nil {
-		duration, err = time.Duration(parsed), nil
-	}
+	duration, err := parseUnboundedDuration(text)
 	if err != nil || duration <= 0 || duration > maxDuration {
 		return 0, fmt.Errorf("%.40q is not a duration such as 500ms or 1h30m, above 0 and of at most %s", text, model.Duration(maxDuration))
 	}
 	return duration, nil
+}
+
+func parseUnboundedDuration(text string) (time.Duration, error) {
+	if parsed, err := model.ParseDuration(text); err == nil {
+		return time.Duration(parsed), nil
+	}
+	return time.ParseDuration(text)
 }
 
 // parseEnclosed calls parse between parentheses.
@@ -220,6 +224,10 @@ func (p *parser) parseMatcher(name, operator string) *matcher {
 	m := &matcher{name: name, value: p.peekString(), isRegex: strings.HasSuffix(operator, "~"), isNegated: strings.HasPrefix(operator, "!")}
 	if m.isRegex {
 		p.checkPattern(m.value) // The group around it would hide the error in "a)|(b".
+		// In Loki this pattern matches every value, also one with several lines.
+		if m.value == ".*" {
+			m.value = "(?s).*"
+		}
 		m.value = "^(?:" + m.value + ")$"
 		p.checkPattern(m.value)
 		p.patterns, p.regexMatchers = append(p.patterns, m.value), append(p.regexMatchers, m)
@@ -307,7 +315,8 @@ func (p *parser) parseOperand() (operand condition) {
 		return p.parseMatcher(name, operator)
 	}
 	parsed := &comparison{name: name, operator: strings.Replace(operator, "==", "=", 1)}
-	if duration, err := ParseDuration(p.token); err == nil {
+	// Without a unit, 0 is a number, although it is also a valid duration.
+	if duration, err := parseUnboundedDuration(p.token); err == nil && p.token != "0" {
 		p.advance()
 		parsed.operand, parsed.isDuration = float64(duration), true
 	} else {
