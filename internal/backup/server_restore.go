@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	cryptorand "crypto/rand"
-	"math/rand/v2"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -33,7 +31,7 @@ func (s Server) beginRestore(ctx context.Context, request *beginRequest) ([]bool
 	if err != nil {
 		return nil, err
 	}
-	request.Edit.CursorKey, request.Edit.Time = []byte(cryptorand.Text()), time.Now().UnixNano()
+	request.Edit.CursorKey, request.Edit.Time = []byte(rand.Text()), time.Now().UnixNano()
 	if _, err := s.Member.Propose(ctx, catalog.Edit{Import: &catalog.Import{Begin: &request.Edit}}); failure.GetCode(err) == failure.Conflict {
 		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
 	} else if err != nil {
@@ -76,7 +74,11 @@ func (s Server) restoreStep(ctx context.Context, request *stepRequest) (none str
 	if isDone, err := generation.IsRestoreStepDone(request.Step); isDone || err != nil {
 		return none, err
 	}
-	build, nodes := generation.GetRestoreBuild(request.Step), chooseNodes(generation)
+	reserved, err := s.listReservedPeers(ctx, generation)
+	if err != nil {
+		return none, err
+	}
+	build, nodes := generation.GetRestoreBuild(request.Step), chooseNodes(generation, reserved)
 	upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node row.NodeID) bool { return !generation.IsUp(node) })
 	if build == nil || len(upNodes) < generation.Settings.GetQuorum() {
 		return none, failure.Errorf(failure.Unavailable, "the build of step %d was aborted, or too few of the nodes %v are up", request.Step.Index, nodes)
@@ -99,28 +101,4 @@ func (s Server) restoreStep(ctx context.Context, request *stepRequest) (none str
 	}
 	_, err = s.Member.Propose(ctx, catalog.Edit{Import: &catalog.Import{FinishStep: finish}})
 	return none, err
-}
-
-// chooseNodes returns a copyset: nodes that are up, then not draining, then in distinct failure domains. It takes
-// them in ID order from a random start, so that a restore adds about one copyset per node.
-func chooseNodes(generation *catalog.Generation) (chosen []row.NodeID) {
-	start := rand.IntN(len(generation.Nodes))
-	candidates := slices.Concat(generation.Nodes[start:], generation.Nodes[:start])
-	domainCounts := map[string]int{}
-	getCost := func(node *catalog.Node) int {
-		switch {
-		case node.State != catalog.NodeUp:
-			return 20
-		case node.Draining:
-			return 10
-		}
-		return domainCounts[node.FailureDomain]
-	}
-	for range generation.Settings.ReplicaCount {
-		best := slices.MinFunc(candidates, func(a, b *catalog.Node) int { return cmp.Compare(getCost(a), getCost(b)) })
-		candidates = slices.DeleteFunc(candidates, func(node *catalog.Node) bool { return node == best })
-		chosen = append(chosen, best.ID)
-		domainCounts[best.FailureDomain]++
-	}
-	return chosen
 }
