@@ -25,9 +25,9 @@ func (c *appendCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
-	// A misspelt name fails before anything is stored, so that the corrected command duplicates no row.
+	// An unreadable file fails before anything is stored, so that the corrected command duplicates no row.
 	for _, name := range c.Files {
-		if _, err := os.Stat(name); name != "-" && err != nil {
+		if err := checkInputFile(name); err != nil {
 			return err
 		}
 	}
@@ -46,6 +46,25 @@ func (c *appendCommand) Run(ctx context.Context, streams Streams) error {
 		return fmt.Errorf("%d of %d rows were rejected", appender.rejectedCount, appender.acceptedCount+appender.rejectedCount)
 	}
 	return err
+}
+
+func checkInputFile(name string) error {
+	if name == "-" {
+		return nil
+	}
+	switch info, err := os.Stat(name); {
+	case err != nil:
+		return err
+	case info.IsDir():
+		return fmt.Errorf("%s is a directory; expected a JSON Lines file", name)
+	case !info.Mode().IsRegular():
+		return nil // Opening and closing a named pipe would end its writer.
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // fileAppender sends one chunk at a time, so that after an error the stored rows are a prefix of the input.

@@ -68,6 +68,13 @@ func TestAppendNeverSharesAKey(t *testing.T) {
 	}
 }
 
+func TestAppendChecksEveryFileBeforeSending(t *testing.T) {
+	startServer(t, func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") })
+	for name, expected := range map[string]string{"absent.jsonl": "no such file", t.TempDir(): "is a directory"} {
+		checkResult(t, runCommand(t, "{}\n", "append", "-", name), exitFailure, "", expected)
+	}
+}
+
 func TestAppendNamesInputLines(t *testing.T) {
 	startAppendServer(t)
 	prefix := byteOrderMark + "\r\n" + strings.Repeat(kibibyteLine, 5000) + " \r\n\n"

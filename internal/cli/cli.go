@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"syscall"
 
@@ -45,7 +46,7 @@ type commands struct {
 	Export  exportCommand  `cmd:"" help:"Write every row that matches a query to a JSON Lines, CSV or Parquet file."`
 	Catalog catalogCommand `cmd:"" help:"Show the catalog: nodes, sources, pins and gaps."`
 	Admin   adminCommand   `cmd:"" help:"Drain or remove a node, change voters, verify data, or recover a lost quorum."`
-	Backup  backupCommand  `cmd:"" help:"Copy one generation to a directory, reusing what it already holds."`
+	Backup  backupCommand  `cmd:"" help:"Copy one snapshot to a directory, reusing what it already holds."`
 	Restore restoreCommand `cmd:"" help:"Load a backup into an empty cluster."`
 	Bench   benchCommand   `cmd:"" help:"Generate load, measure latency and check every answer."`
 	Compare compareCommand `cmd:"" help:"Measure the efficiency of an empty cluster, side by side with VictoriaLogs."`
@@ -66,6 +67,9 @@ func Run(ctx context.Context, arguments []string, streams Streams) int {
 		kong.Exit(func(int) { hasPrintedHelp = true }),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(streams),
+		kong.KindMapper(reflect.Int, decodeDecimal),
+		kong.KindMapper(reflect.Uint16, decodeDecimal),
+		kong.KindMapper(reflect.Uint32, decodeDecimal),
 	)
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append([]string{"--help"}, arguments[min(1, len(arguments)):]...)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -59,9 +60,26 @@ func TestUsageErrors(t *testing.T) {
 		"query --end 2027-01-07T19:00:00":          "with a zone",
 		"query --page-size 10001":                  "1 to 10000",
 		"up --data-dir d --retention 7d --nodes 0": "--nodes is 0",
+		"admin drain 0x10":                         "decimal integer",
+		"admin drain 4294967297":                   "range of uint32",
+		"export --output - --format csv":           "standard output",
 		"query --order newest":                     "--order",
 	} {
 		checkResult(t, runCommand(t, "", strings.Fields(arguments)...), exitUsage, "", expected)
+	}
+}
+
+func TestLeadingZerosAreDecimal(t *testing.T) {
+	for arguments, expected := range map[string]string{"admin remove 010 --yes": `"node":10`, "query --count --groups 08,010": `"groups":[8,10]`} {
+		startServer(t, func(w http.ResponseWriter, r *http.Request) {
+			if body, err := io.ReadAll(r.Body); !strings.Contains(string(body), expected) {
+				t.Errorf("%q sent %s (error %v), expected %s", arguments, body, err, expected)
+			}
+			w.Write([]byte("{}"))
+		})
+		if actual := runCommand(t, "", strings.Fields(arguments)...); actual.exitCode != exitSuccess {
+			t.Errorf("%q: %#v; expected success", arguments, actual)
+		}
 	}
 }
 

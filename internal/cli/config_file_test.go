@@ -28,6 +28,8 @@ func TestConfigFile(t *testing.T) {
 		"retention:":                   "needs a value",
 		"seeds: {a: 1}":                "needs a value",
 		"groups: 1\n---\ngroups: 2":    "more than one",
+		"seeds: a:1, b:1":              "[a:1 b:1]",
+		"seeds: [a, b]":                "expected HOST:PORT",
 		"retention = 1h":               "line 1",
 	} {
 		path := filepath.Join(t.TempDir(), "tollway.yaml")
@@ -42,6 +44,13 @@ func TestConfigFile(t *testing.T) {
 		if !strings.Contains(actual, expected) {
 			t.Errorf("%q: result is %q, expected %q", text, actual, expected)
 		}
+	}
+}
+
+func TestRepeatedSeedsAccumulate(t *testing.T) {
+	serve, err := parseServeFlags("--config", "../../deploy/tollway.yaml", "--seeds", "a:1", "--seeds", "b:1, [::1]:1")
+	if actual, expected := fmt.Sprint(serve.Seeds), "[a:1 b:1 [::1]:1]"; actual != expected {
+		t.Errorf("seeds are %s with error %v, expected %s", actual, err, expected)
 	}
 }
 

@@ -34,6 +34,9 @@ func (c *exportCommand) getFormat() export.Format {
 }
 
 func (c *exportCommand) Validate() error {
+	if c.Output == "-" {
+		return errors.New("--output needs a file; for standard output, use `tollway query --format json`")
+	}
 	if c.Output != "" && c.getFormat() == "" {
 		return errors.New("expected a --format, or else an extension of --output, of jsonl, csv or parquet")
 	}

@@ -21,7 +21,7 @@ type serveCommand struct {
 	BindHost         string        `name:"bind" placeholder:"HOST" help:"Host on which all three ports listen, such as 0.0.0.0. Default: the host of each address."`
 	SecretsDirectory string        `name:"secrets-dir" type:"path" placeholder:"DIR" help:"Directory of certificates and tokens, from the secrets command. It turns on TLS and authentication."`
 	IsInsecure       bool          `name:"insecure" help:"Listen beyond loopback without TLS or tokens. Everyone on the network can then read, write and administer."`
-	Seeds            []string      `placeholder:"ADDRESS" help:"Peer addresses of the initial catalog voters, the same on every node. Default: this node alone."`
+	Seeds            addressList   `placeholder:"ADDRESS" help:"Peer addresses of the initial catalog voters, the same on every node. Default: this node alone."`
 	FailureDomain    string        `placeholder:"NAME" help:"Name shared by nodes that fail together. Default: the host name."`
 	GroupCount       int           `name:"groups" default:"24" help:"Number of groups; fixed when the cluster is created."`
 	SealInterval     time.Duration `default:"20s" help:"Time for which a journal is active."`

@@ -21,7 +21,7 @@ type upCommand struct {
 	BasePort         *int           `placeholder:"7400" help:"Node i listens on BASE+10*(i-1) for HTTP, +1 for gRPC and +2 for peers."`
 	Host             string         `placeholder:"127.0.0.1" help:"Name or IP address at which clients and other nodes reach this machine."`
 	BindHost         string         `name:"bind" placeholder:"HOST" help:"Host on which the nodes listen, such as 0.0.0.0. Default: --host."`
-	Seeds            []string       `placeholder:"ADDRESS" help:"Peer addresses of the initial voters of a fleet, the same on every machine. Default: a cluster on this machine alone."`
+	Seeds            addressList    `placeholder:"ADDRESS" help:"Peer addresses of the initial voters of a fleet, the same on every machine. Default: a cluster on this machine alone."`
 	FailureDomain    string         `placeholder:"NAME" help:"Failure domain of all these nodes. Default: with --seeds the host name, else one per node."`
 	IsSecure         bool           `name:"secure" help:"Create or renew certificates and tokens in DIR/secrets, and use them."`
 	SecretsDirectory string         `name:"secrets-dir" type:"path" placeholder:"DIR" help:"Use these certificates and tokens, from the secrets command."`

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+// decodeDecimal replaces kong's integer syntax, in which 010 is octal and so names node or group 8.
+var decodeDecimal kong.MapperFunc = func(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("integer")
+	if err != nil {
+		return err
+	}
+	switch number, err := strconv.ParseInt(strings.TrimSpace(token.String()), 10, 64); {
+	case err == nil && target.CanInt() && !target.OverflowInt(number):
+		target.SetInt(number)
+	case err == nil && target.CanUint() && number >= 0 && !target.OverflowUint(uint64(number)):
+		target.SetUint(uint64(number))
+	default:
+		return fmt.Errorf("%q is invalid; expected a decimal integer in the range of %s", token.String(), target.Kind())
+	}
+	return nil
+}
+
+// addressList is a repeatable flag of HOST:PORT values, separated by commas or spaces.
+type addressList []string
+
+func (l *addressList) UnmarshalText(text []byte) error {
+	for address := range strings.FieldsSeq(strings.ReplaceAll(string(text), ",", " ")) {
+		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+			return fmt.Errorf("address %q is invalid; expected HOST:PORT", address)
+		}
+		*l = append(*l, address)
+	}
+	return nil
+}
