@@ -27,8 +27,10 @@ func checkPruning(t *testing.T, query string, predicate *Predicate, value row.Va
 	if !canMatch || slices.ContainsFunc(required, func(token uint64) bool { return !slices.Contains(tokens, token) }) {
 		t.Fatalf("query %s matches %s, but its tokens exclude it (canMatch = %t)", query, text, canMatch)
 	}
-	if fragment := predicate.GetRequiredFragment(); len(fragment) > 0 && value.Kind == row.KindString && FindFragment(value.Data, fragment) < 0 {
-		t.Fatalf("query %s matches %s, which lacks the fragment %q", query, text, fragment)
+	for _, fragment := range append([][]byte{predicate.GetRequiredFragment()}, predicate.GetOtherFragments()...) {
+		if len(fragment) > 0 && value.Kind == row.KindString && FindFragment(value.Data, fragment) < 0 {
+			t.Fatalf("query %s matches %s, which lacks the fragment %q", query, text, fragment)
+		}
 	}
 	if value.Kind == row.KindString && !bytes.Contains(value.Data, predicate.GetRequiredLiteral()) {
 		t.Fatalf("query %s matches %s, which lacks the literal %q", query, text, predicate.GetRequiredLiteral())

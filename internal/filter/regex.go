@@ -33,7 +33,7 @@ func (m *regexMatcher) matchesText(text []byte) bool {
 func newRegexSearch(pattern string, tree *syntax.Regexp) (s *search, err error) {
 	s = &search{}
 	s.requireLiterals(tree, false, false)
-	s.selectASCIIFragment()
+	s.selectFragments()
 	if s.matcher, err = newRegexMatcher(pattern, s.literal); err != nil {
 		return nil, err
 	}
@@ -68,7 +68,9 @@ func (s *search) requireLiterals(node *syntax.Regexp, startsAtBoundary, endsAtBo
 		if len(literal) > len(s.fragment) {
 			s.fragment = literal
 		}
-		if !ignoresCase && len(literal) > len(s.literal) {
+		if ignoresCase {
+			s.otherFragments = slices.AppendSeq(s.otherFragments, splitASCIIFolded(literal))
+		} else if s.otherFragments = append(s.otherFragments, literal); len(literal) > len(s.literal) {
 			s.literal = literal
 		}
 	default:

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"iter"
 	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -23,27 +25,54 @@ type search struct {
 	// asciiFragment is part of fragment, and is in every matching text if only ASCII case is ignored. It is nil unless
 	// it is longer than literal.
 	asciiFragment []byte
+	// otherFragments are in every matching text if only ASCII case is ignored.
+	otherFragments [][]byte
 }
 
-// selectASCIIFragment sets s.asciiFragment. K and S are left out, because U+212A and U+017F fold to them.
-func (s *search) selectASCIIFragment() {
-	isExcluded := func(character rune) bool {
+// splitASCIIFolded iterates over the stretches of text whose case variants are all ASCII. K and S are left out, because
+// U+212A and U+017F fold to them.
+func splitASCIIFolded(text []byte) iter.Seq[[]byte] {
+	return bytes.FieldsFuncSeq(text, func(character rune) bool {
 		return character >= utf8.RuneSelf || strings.ContainsRune("kKsS", character)
-	}
-	for piece := range bytes.FieldsFuncSeq(s.fragment, isExcluded) {
+	})
+}
+
+const maxOtherFragments = 3
+
+// selectFragments sets s.asciiFragment, and keeps the longest of s.otherFragments that add to it.
+func (s *search) selectFragments() {
+	for piece := range splitASCIIFolded(s.fragment) {
 		if len(piece) >= minWordLiteralLength && len(piece) > max(len(s.literal), len(s.asciiFragment)) {
 			s.asciiFragment = piece
 		}
 	}
+	others := slices.DeleteFunc(s.otherFragments, func(other []byte) bool { return bytes.Contains(s.getFragment(), other) })
+	slices.SortStableFunc(others, func(a, b []byte) int { return len(b) - len(a) })
+	s.otherFragments = others[:min(len(others), maxOtherFragments)]
 }
 
 // GetRequiredFragment returns bytes that every matching row.KindString value contains if ASCII case is ignored, or nil.
 // They are GetRequiredLiteral or longer.
 func (p *Predicate) GetRequiredFragment() []byte {
-	if s, ok := p.condition.(*search); ok && s.asciiFragment != nil {
-		return s.asciiFragment
+	if s, ok := p.condition.(*search); ok {
+		return s.getFragment()
 	}
 	return p.GetRequiredLiteral()
+}
+
+func (s *search) getFragment() []byte {
+	if s.asciiFragment != nil {
+		return s.asciiFragment
+	}
+	return s.literal
+}
+
+// GetOtherFragments returns a few more fragments like that of GetRequiredFragment.
+func (p *Predicate) GetOtherFragments() [][]byte {
+	if s, ok := p.condition.(*search); ok {
+		return s.otherFragments
+	}
+	return nil
 }
 
 // GetInfixTest returns nil, or a test that is true for text only if every row.KindString value matches that contains

@@ -3,6 +3,7 @@ package filter
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -33,7 +34,8 @@ func newWordSearch(operand string) *search {
 			s.literal = caseless
 		}
 	}
-	s.selectASCIIFragment()
+	s.otherFragments = slices.Collect(splitASCIIFolded(term))
+	s.selectFragments()
 	return s
 }
 

@@ -3,8 +3,6 @@ package segment
 import (
 	"encoding/hex"
 	"math"
-	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -112,7 +110,7 @@ func readPage(b *testing.B, sources []Source, request ScanRequest) ScanResult {
 	}
 	for index, source := range sources {
 		if len(keys[index]) > 0 {
-			requireNoError(b, Fetch(source, keys[index], func(row.Row) bool { return true }))
+			requireNoError(b, fetchRows(source, keys[index], func(row.Row) bool { return true }))
 		}
 	}
 	return result
@@ -121,15 +119,7 @@ func readPage(b *testing.B, sources []Source, request ScanRequest) ScanResult {
 // benchmarkPage times the newest page of request from files in the operating system's cache. A cold page also opens
 // the parts, and starts with an empty Cache.
 func benchmarkPage(b *testing.B, name string, parts []testPart, request ScanRequest) {
-	files := make([]*os.File, len(parts))
-	for index, part := range parts {
-		path := filepath.Join(b.TempDir(), "part")
-		requireNoError(b, os.WriteFile(path, part.file, 0o600))
-		file, err := os.Open(path)
-		requireNoError(b, err)
-		defer file.Close()
-		files[index] = file
-	}
+	files := writePartFiles(b, parts)
 	for _, temperature := range []string{"cold", "warm"} {
 		b.Run(name+"/"+temperature, func(b *testing.B) {
 			var sources []Source

@@ -2,14 +2,14 @@ package segment
 
 import (
 	"encoding/binary"
-	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/column"
 	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
-// block is the decoded header of a block frame, with the columns decoded so far. It is safe for concurrent use.
+// block is the decoded header of a block frame, with the columns decoded so far. Unless it is private, it is safe
+// for concurrent use.
 type block struct {
 	layout
 	times       []int64
@@ -17,8 +17,8 @@ type block struct {
 	originCodes []uint16
 	extents     []extent
 	decoded     []cacheSlot[column.Column]
-	// wasFetched is set once FetchJSON has read a row.
-	wasFetched atomic.Bool
+	// pooledColumns lists the memory of the decoded columns of a private block.
+	pooledColumns []pooledColumn
 }
 
 // readColumnExtents reads the column directory that starts the header of the block f. It returns nil and sets

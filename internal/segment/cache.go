@@ -32,6 +32,8 @@ type Cache struct {
 		recency list.List
 		size    int64
 	}
+	// idle has a budget of its own, a small share of budget.
+	idle idleBlocks
 }
 
 // cacheKey names a frame by content, so that an entry outlives its Part and never serves another file's rows.

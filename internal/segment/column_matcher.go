@@ -53,7 +53,7 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 		}
 		c := columnMatcher{columnIndex: columnIndex, search: m.getSearch(f.kind)}
 		if _, c.canMatch = m.GetRequiredTokens(f.kind); c.canMatch {
-			if c.values, err = reader.loadScannedColumn(columnIndex); err != nil {
+			if c.values, err = reader.loadColumn(columnIndex); err != nil {
 				return err
 			}
 			if c.verdicts = m.allocateVerdicts(c.values.EntryCount); !c.values.IsDictionary {
@@ -71,7 +71,9 @@ func (m *predicateMatcher) bindBlock(reader *partReader) (err error) {
 func (m *predicateMatcher) getSearch(kind row.Kind) column.Search {
 	switch kind {
 	case row.KindString:
-		return column.Search{Literal: m.GetRequiredLiteral(), Fragment: m.GetRequiredFragment(), ProvesMatch: m.GetInfixTest()}
+		return column.Search{
+			Literal: m.GetRequiredLiteral(), Fragment: m.GetRequiredFragment(), OtherFragments: m.GetOtherFragments(), ProvesMatch: m.GetInfixTest(),
+		}
 	case row.KindID:
 		return column.Search{Literal: m.GetRequiredID(), Fragment: m.GetRequiredID()}
 	default:

@@ -117,7 +117,7 @@ func (c *cursor) advance(s *scanner) (err error) {
 
 func (c *cursor) openPart(s *scanner) (err error) {
 	c.partScan = newPartScan(s)
-	c.reader = partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer}
+	c.reader = partReader{part: c.part, cache: c.part.cache, pacer: &s.pacer, isTransient: s.IsTransient}
 	if c.blocks.start, err = c.reader.findBlock(s.Range.Low); err != nil {
 		return err
 	}
@@ -197,7 +197,9 @@ func (c *cursor) selectMatches(s *scanner, window indexRange) ([]uint16, error) 
 	copy(c.window, allRowIndexes[window.start:])
 	s.stats.RowsScanned += int64(len(c.window))
 	matches, err := c.evaluator.selectRows(&c.reader, c.window, true)
-	s.matchCount += int64(len(matches))
+	if s.matchCount += int64(len(matches)); len(matches) > 0 && !s.IsTransient {
+		c.reader.blockUse = useScan
+	}
 	s.pacer.AddWork(200 + len(c.window) + 10*len(matches))
 	return matches, err
 }
@@ -247,7 +249,7 @@ func (c *cursor) updateBound(s *scanner) {
 		s.addResult(result)
 	}
 	c.isExhausted = true
-	c.reader.pooled.release()
+	c.reader.leaveBlock()
 }
 
 func (c *cursor) getListed(s *scanner) *Match {

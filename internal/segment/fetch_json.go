@@ -9,40 +9,38 @@ import (
 	"github.com/tovana/tollway/internal/segment/scratch"
 )
 
-// minCachingRows is the least number of rows for which the first fetch from a block caches its columns. The next page
-// of a query with fewer is unlikely to need the block.
-const minCachingRows = 256
-
 // maxPendingRows is the number of rows of a block that are written together, one field at a time.
 const maxPendingRows = 128
 
-// FetchJSON is Fetch, except that it appends each row to *dst as row.AppendJSON does, and then calls visit, which may
-// replace *dst. It writes the values of a part straight from their columns. An error can precede the rows of earlier
-// keys. yield is optional.
+// FetchJSON appends the row of each of keys, which are in either scan order, to *dst as row.AppendJSON does. After each
+// it calls visit, which may replace *dst, until that returns false. An absent key is a failure.Missing error. An error
+// can precede the rows of earlier keys. yield is optional.
 func FetchJSON(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
 	r := rendererPool.Get().(*renderer)
 	defer r.release()
 	r.output = jsonOutput{group, dst, &pacing.Pacer{Yield: yield}, visit}
 	if part, isPart := source.(*Part); isPart {
-		return r.writeBlockRows(part.newRowFinder(r.output.pacer), keys)
+		return r.writeBlockRows(part.newReader(r.output.pacer), keys)
 	}
 	return source.(*journalPrefix).fetchRows(keys, r.output.pacer, func(key *row.Key, shared, own row.Record) bool {
 		return r.output.emitRow(r.encoder.AppendOwn(r.encoder.AppendHead(*dst, group, key, shared), own))
 	})
 }
 
-// writeBlockRows is FetchJSON for a part.
-func (r *renderer) writeBlockRows(find rowFinder, keys []row.Key) error {
+// writeBlockRows is FetchJSON for a part. It writes the values straight from their columns.
+func (r *renderer) writeBlockRows(reader *partReader, keys []row.Key) error {
+	defer reader.leaveBlock()
 	for index := range keys {
-		reader, rowIndex, err := find.requireRow(&keys[index])
+		if (r.pendingCount == maxPendingRows || !reader.spansKey(&keys[index])) && !r.flushRows() {
+			return nil
+		}
+		rowIndex, err := reader.seekKey(&keys[index])
 		if err != nil {
 			return err
 		}
-		if (reader.block != r.block || r.pendingCount == maxPendingRows) && !r.flushRows() {
-			return nil
-		}
 		if reader.block != r.block {
-			r.enterBlock(reader.block, keys[index:])
+			r.leaveBlock()
+			r.block, r.shapes = reader.block, scratch.Resize(r.shapes, len(reader.block.shapes))
 		}
 		if err := r.addRow(reader, rowIndex, &keys[index]); err != nil {
 			return err
@@ -73,9 +71,6 @@ type renderer struct {
 	encoder row.JSONEncoder
 	writer  column.JSONWriter
 	block   *block
-	// The columns of block go to the cache if isCaching is set, and otherwise to pooled.
-	isCaching bool
-	pooled    pooledColumns
 	// shapes is indexed like block.shapes, and fields holds their fields.
 	shapes []shapeRenderer
 	fields []column.JSONField
@@ -116,27 +111,11 @@ func (r *renderer) release() {
 // leaveBlock drops every reference to the current block.
 func (r *renderer) leaveBlock() {
 	r.writer.Reset()
-	r.pooled.release()
 	for index, shape := range r.shapes {
 		r.shapes[index] = shapeRenderer{rows: shape.rows[:0], ranks: shape.ranks[:0]}
 	}
 	clear(r.fields)
 	r.block, r.shapes, r.fields, r.pendingCount = nil, r.shapes[:0], r.fields[:0], 0
-}
-
-// enterBlock makes b, which has the first of keys, the current block.
-func (r *renderer) enterBlock(b *block, keys []row.Key) {
-	r.leaveBlock()
-	r.block, r.shapes = b, scratch.Resize(r.shapes, len(b.shapes))
-	isDense := len(keys) >= minCachingRows && b.times[0] <= keys[minCachingRows-1].Time && keys[minCachingRows-1].Time <= b.times[len(b.times)-1]
-	r.isCaching = b.wasFetched.Swap(true) || isDense
-}
-
-func (r *renderer) loadColumn(reader *partReader, columnIndex int) (*column.Column, error) {
-	if r.isCaching {
-		return reader.loadColumn(columnIndex)
-	}
-	return r.pooled.loadColumn(reader, columnIndex)
 }
 
 // addRow makes a row of the reader's current block pending.
@@ -160,7 +139,7 @@ func (r *renderer) bindShape(reader *partReader, shape *shapeRenderer, stored *s
 	layout, start := r.encoder.GetLayout(reader.dictionary.shapes[stored.code]), len(r.fields)
 	for _, member := range layout.Members {
 		run := stored.runs[member.FieldIndex]
-		values, err := r.loadColumn(reader, int(run.columnIndex))
+		values, err := reader.loadColumn(int(run.columnIndex))
 		if err != nil {
 			return err
 		}

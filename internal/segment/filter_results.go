@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/filter"
-	"github.com/tovana/tollway/internal/row"
 )
 
 // A filter is sparse where at most one row in sparseRatio matches. Its page then takes dozens to thousands of blocks,
@@ -46,15 +45,6 @@ func getFilterKey(expression *filter.Expression) string {
 		return ""
 	}
 	return string(appendFilterKey(make([]byte, 0, 128), expression))
-}
-
-// IsLookup reports whether only rows with one trace ID match expression.
-func IsLookup(expression *filter.Expression) bool {
-	if expression.Operator != filter.OperatorPredicate {
-		return expression.Operator == filter.OperatorAnd && slices.ContainsFunc(expression.Operands, IsLookup)
-	}
-	tokens, _ := expression.Predicate.GetRequiredTokens(row.KindID)
-	return expression.Predicate.Name == "trace_id" && len(tokens) > 0
 }
 
 func appendFilterKey(dst []byte, expression *filter.Expression) []byte {

@@ -81,24 +81,6 @@ func TestTransientScanCachesNothing(t *testing.T) {
 	}
 }
 
-func TestSecondSparseFetchCachesColumns(t *testing.T) {
-	batches, cache := newNumberedBatch(4000), NewCache(1<<30)
-	model, source := buildModel(t, batches), openParts(t, buildParts(t, batches, BuilderOptions{}), cache)[0]
-	var sizes [3]int64
-	for index := range sizes {
-		var text []byte
-		fetched := model[1000*index]
-		requireNoError(t, FetchJSON(source, []row.Key{fetched.Key}, 0, &text, nil, func() bool { return true }))
-		if expected := row.AppendJSON(nil, 0, fetched.Row); string(text) != string(expected) {
-			t.Errorf("fetched %s, expected %s", text, expected)
-		}
-		sizes[index] = cache.GetMemorySize()
-	}
-	if sizes[1] < sizes[0]+4000*8 || sizes[2] != sizes[1] {
-		t.Errorf("cache holds %d bytes after each of three fetches, expected the columns from the second on", sizes)
-	}
-}
-
 // BenchmarkCount scans parts as a count does, with and without ScanRequest.IsTransient.
 func BenchmarkCount(b *testing.B) {
 	batches, rowCount := generateWorkload(b, workload.MixLogs, benchmarkRowCount)

@@ -104,7 +104,7 @@ func TestJournalDecodesOnlyReachedBatches(t *testing.T) {
 	}
 	model := buildModel(t, batches)
 	requireNoError(t, compareFetch(t, source, []row.Key{model[5].Key, model[30_000].Key}, []row.Row{model[5].Row, model[30_000].Row}))
-	if err := Fetch(getPrefix(t, index, batches, 1), []row.Key{model[1000].Key}, nil); failure.GetCode(err) != failure.Missing {
+	if err := fetchRows(getPrefix(t, index, batches, 1), []row.Key{model[1000].Key}, nil); failure.GetCode(err) != failure.Missing {
 		t.Errorf("fetch beyond the prefix returned %v, expected Missing", err)
 	}
 }

@@ -297,7 +297,7 @@ func compareFetch(t testing.TB, source Source, keys []row.Key, expected []row.Ro
 	}); err != nil {
 		return err
 	}
-	err := Fetch(source, keys, func(actual row.Row) bool {
+	err := fetchRows(source, keys, func(actual row.Row) bool {
 		if actual.Key != expected[0].Key || !isEqual(actual.Own, expected[0].Own) || !isEqual(actual.Shared, expected[0].Shared) {
 			t.Fatalf("fetched %+v, expected %+v", actual, expected[0])
 		}

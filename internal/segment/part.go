@@ -22,8 +22,10 @@ type Part struct {
 	info  catalog.PartInfo
 	cache *Cache
 	*metadata
-	blocks     []blockFrame
-	isDegraded atomic.Bool
+	blocks []blockFrame
+	// decodeCounts parallels blocks.
+	decodeCounts []atomic.Uint32
+	isDegraded   atomic.Bool
 }
 
 // blockFrame is a block with the indexes, in metadata.frames, of itself and its dictionary.
@@ -141,7 +143,7 @@ func (p *Part) setMetadata(m *metadata) error {
 		blocks[0].minTime != expected.MinTime || blocks[len(blocks)-1].maxTime != expected.MaxTime {
 		return newCorruptError("part with %d rows in %d blocks contradicts its summary %+v", rowCount, len(blocks), expected)
 	}
-	p.metadata, p.blocks = m, blocks
+	p.metadata, p.blocks, p.decodeCounts = m, blocks, make([]atomic.Uint32, len(blocks))
 	return nil
 }
 

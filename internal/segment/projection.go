@@ -54,16 +54,17 @@ func NewProjector(projection Projection) *Projector {
 	return &Projector{Projection: projection, sharedNumbers: map[string]int{}, rowNumbers: map[string]int{}}
 }
 
-// ProjectRows is like Fetch, but calls visit with the number of each row's projection. projected is nil unless the
+// ProjectRows is like FetchJSON, but calls visit with the number of each row's projection. projected is nil unless the
 // number is new.
 func (p *Projector) ProjectRows(source Source, keys []row.Key, visit func(number int, projected *row.Row)) error {
 	if prefix, isJournal := source.(*journalPrefix); isJournal {
 		return p.projectJournalRows(prefix, keys, visit)
 	}
-	find, dictionaries := source.(*Part).newRowFinder(new(pacing.Pacer)), map[*dictionary]*dictionaryProjection{}
+	reader, dictionaries := source.(*Part).newReader(new(pacing.Pacer)), map[*dictionary]*dictionaryProjection{}
+	defer reader.leaveBlock()
 	for index := range keys {
 		key := &keys[index]
-		reader, rowIndex, err := find.requireRow(key)
+		rowIndex, err := reader.seekKey(key)
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func TestProjectorNumbersDistinctProjections(t *testing.T) {
 				keys = append(keys, match.Key)
 			}
 			var expected, actual []string
-			requireNoError(t, Fetch(source, keys, func(fetched row.Row) bool {
+			requireNoError(t, fetchRows(source, keys, func(fetched row.Row) bool {
 				var projected row.Row
 				if projector.Node {
 					projected.Key.Node = fetched.Key.Node

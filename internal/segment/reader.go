@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -22,12 +23,15 @@ type partReader struct {
 	// foundRow is the last result of findKey.
 	foundRow int
 
-	// isTransient makes the reader add nothing to the cache, and decode columns into pooled memory.
+	// isTransient makes the reader add no block or dictionary to the cache.
 	isTransient bool
-	// isBlockPrivate is set if the current block is not in the cache, so that the next one can take its memory.
+	// isBlockPrivate is set if the reader owns the current block, which is then valid only until leaveBlock.
 	isBlockPrivate bool
-	// pooled holds the columns of the current block that a transient reader has decoded.
-	pooled pooledColumns
+	blockUse       blockUse
+}
+
+func (p *Part) newReader(pacer *pacing.Pacer) *partReader {
+	return &partReader{part: p, cache: p.cache, pacer: pacer}
 }
 
 func (r *partReader) getCacheKey(f *frame) cacheKey {
@@ -46,86 +50,94 @@ func (r *partReader) loadBlock(blockIndex int) error {
 		return nil
 	}
 	f := r.part.blocks[blockIndex]
-	d, err := r.loadDictionary(f.dictionaryIndex)
-	if err != nil {
-		return err
+	hasDictionary := r.block != nil && r.part.blocks[r.blockIndex].dictionaryIndex == f.dictionaryIndex
+	if r.leaveBlock(); !hasDictionary {
+		r.dictionary = nil
 	}
-	key := r.getCacheKey(f.frame)
-	b, _ := r.cache.getValue(key).(*block)
-	isPrivate := b == nil && r.isTransient
+	// The dictionary is always looked up, so that it is as recently used as its blocks.
+	cachedDictionary, _ := r.cache.getValue(r.getCacheKey(&r.part.frames[f.dictionaryIndex])).(*dictionary)
+	b, _ := r.cache.getValue(r.getCacheKey(f.frame)).(*block)
+	var idle idleBlock
 	if b == nil {
-		reused := new(block)
-		if isPrivate && r.isBlockPrivate {
-			reused, r.block = r.block, nil
-		}
-		r.isBlockPrivate = false
-		if err := r.decodeExtent(f.header, func(encoded []byte) bool {
-			b = decodeBlock(encoded[framePrefixSize:], f.frame, d, reused)
-			return b != nil
-		}); err != nil {
+		idle = r.cache.takeIdleBlock(f.frame)
+	}
+	if r.dictionary = cmp.Or(r.dictionary, cachedDictionary, idle.dictionary); r.dictionary == nil {
+		if err := r.readDictionary(&r.part.frames[f.dictionaryIndex]); err != nil {
 			return err
 		}
-		if !r.isTransient {
-			b = r.cache.addValue(key, b, b.getMemorySize()).(*block)
+	}
+	if r.block, r.blockIndex, r.isBlockPrivate = cmp.Or(b, idle.block), blockIndex, idle.block != nil; r.block == nil {
+		if err := r.readBlock(f.frame); err != nil {
+			return err
 		}
 	}
-	if len(b.times) != int(f.rowCount) || b.times[0] != f.minTime || b.times[len(b.times)-1] != f.maxTime {
+	if times := r.block.times; len(times) != int(f.rowCount) || times[0] != f.minTime || times[len(times)-1] != f.maxTime {
+		r.leaveBlock()
 		return newCorruptError("part block at offset %d contradicts its bounds of %d rows from %d to %d",
 			f.header.offset, f.rowCount, f.minTime, f.maxTime)
 	}
-	r.pooled.release()
-	r.block, r.blockIndex, r.dictionary, r.isBlockPrivate = b, blockIndex, d, isPrivate
 	return nil
 }
 
-func (r *partReader) loadDictionary(frameIndex int) (*dictionary, error) {
-	f := &r.part.frames[frameIndex]
-	key := r.getCacheKey(f)
-	// The lookup comes first, so that a dictionary is as recently used as its blocks.
-	d, _ := r.cache.getValue(key).(*dictionary)
-	if r.block != nil && r.part.blocks[r.blockIndex].dictionaryIndex == frameIndex {
-		return r.dictionary, nil
+// leaveBlock ends the use of the current block of a part. To call it after the last block is optional, and saves memory.
+func (r *partReader) leaveBlock() {
+	if r.isBlockPrivate {
+		r.cache.addIdleBlock(idleBlock{frame: r.part.blocks[r.blockIndex].frame, block: r.block, dictionary: r.dictionary, use: r.blockUse})
 	}
-	if d != nil {
-		return d, nil
+	r.block, r.isBlockPrivate, r.blockUse = nil, false, useNone
+}
+
+// readBlock sets r.block from the file.
+func (r *partReader) readBlock(f *frame) error {
+	isPrivate := r.isTransient || r.cache == nil || r.part.decodeCounts[r.blockIndex].Add(1)%cachingDecodeCount != 0
+	reused := new(block)
+	if isPrivate {
+		reused = rowArrayPool.Get().(*block)
 	}
 	if err := r.decodeExtent(f.header, func(encoded []byte) bool {
-		if encoded[0] == frameDictionary {
-			d = decodeDictionary(encoded[framePrefixSize:])
-		}
-		return d != nil
+		r.block = decodeBlock(encoded[framePrefixSize:], f, r.dictionary, reused)
+		return r.block != nil
 	}); err != nil {
-		return nil, err
+		return err
 	}
-	if r.isTransient {
-		return d, nil
+	if r.isBlockPrivate = isPrivate; !isPrivate {
+		r.block = r.cache.addValue(r.getCacheKey(f), r.block, r.block.getMemorySize()).(*block)
 	}
-	return r.cache.addValue(key, d, d.memorySize).(*dictionary), nil
+	return nil
+}
+
+// readDictionary sets r.dictionary from the file.
+func (r *partReader) readDictionary(f *frame) error {
+	err := r.decodeExtent(f.header, func(encoded []byte) bool {
+		if encoded[0] == frameDictionary {
+			r.dictionary = decodeDictionary(encoded[framePrefixSize:])
+		}
+		return r.dictionary != nil
+	})
+	if err == nil && !r.isTransient {
+		r.dictionary = r.cache.addValue(r.getCacheKey(f), r.dictionary, r.dictionary.memorySize).(*dictionary)
+	}
+	return err
 }
 
 func (r *partReader) getField(columnIndex int) field {
 	return r.dictionary.fields[r.block.columns[columnIndex].fieldIndex]
 }
 
-// loadColumn returns a column of the current block, and caches it.
+// loadColumn returns a column of the current block, which keeps it.
 func (r *partReader) loadColumn(columnIndex int) (values *column.Column, err error) {
 	if values = r.block.decoded[columnIndex].Load(); values != nil {
 		return values, nil
 	}
-	values = new(column.Column)
-	if err = r.decodeColumn(columnIndex, values); err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) {
+	if r.isBlockPrivate {
+		values = r.block.newPooledColumn(columnIndex)
+	} else {
+		values = new(column.Column)
+	}
+	if err = r.decodeColumn(columnIndex, values); err == nil && r.block.decoded[columnIndex].CompareAndSwap(nil, values) && !r.isBlockPrivate {
 		r.cache.growValue(r.getCacheKey(r.part.blocks[r.blockIndex].frame), r.block, values.GetMemorySize())
 	}
 	return values, err
-}
-
-// loadScannedColumn is loadColumn, except that a transient reader decodes into pooled memory. Its result is then valid
-// until the block changes.
-func (r *partReader) loadScannedColumn(columnIndex int) (*column.Column, error) {
-	if r.isTransient {
-		return r.pooled.loadColumn(r, columnIndex)
-	}
-	return r.loadColumn(columnIndex)
 }
 
 func (r *partReader) decodeColumn(columnIndex int, values *column.Column) error {

@@ -26,7 +26,7 @@ type ScanRequest struct {
 	Limit int
 	// ShouldStop stops the scan, once it returns true, as soon as the scan has made some progress.
 	ShouldStop func() bool
-	// IsTransient makes the scan add nothing from parts to their cache. It suits a scan that reads each block once.
+	// IsTransient makes the scan add no block of a part to its cache. It suits a scan that reads each block once.
 	IsTransient bool
 	// Buffer, if its capacity suffices, is the memory of ScanResult.Matches.
 	Buffer []Match
@@ -129,6 +129,11 @@ func Scan(sources []Source, request ScanRequest) (ScanResult, error) {
 			heap.Pop(s)
 		} else if len(s.cursors) > 1 {
 			heap.Fix(s, 0)
+		}
+	}
+	for _, c := range s.cursors {
+		if c.partScan != nil {
+			c.reader.leaveBlock()
 		}
 	}
 	result.Stats = s.stats

@@ -134,8 +134,8 @@ func TestFetchStopsAndRejectsAbsentKeys(t *testing.T) {
 	batches := newNumberedBatch(10)
 	source, key := openParts(t, buildParts(t, batches, BuilderOptions{}), nil)[0], buildModel(t, batches)[5].Key
 	for _, absent := range []row.Key{{Time: -1}, key.Successor(), {Time: 10}} {
-		requireNoError(t, Fetch(source, []row.Key{key, absent}, func(row.Row) bool { return false }))
-		if err := Fetch(source, []row.Key{key, absent}, func(row.Row) bool { return true }); failure.GetCode(err) != failure.Missing {
+		requireNoError(t, fetchRows(source, []row.Key{key, absent}, func(row.Row) bool { return false }))
+		if err := fetchRows(source, []row.Key{key, absent}, func(row.Row) bool { return true }); failure.GetCode(err) != failure.Missing {
 			t.Errorf("fetch of %+v returned %v, expected Missing", absent, err)
 		}
 	}
@@ -148,7 +148,9 @@ func TestCacheStaysWithinBudget(t *testing.T) {
 	if size := cache.GetMemorySize(); size == 0 || size > 50_000 {
 		t.Errorf("cache holds %d bytes, expected 1 to 50000", size)
 	}
-	if result, _ := Scan(sources, ScanRequest{Range: row.NewTimeRange(4950, 5000)}); result.BytesRead > 0 {
-		t.Errorf("scan of the most recently used block read %d bytes", result.BytesRead)
+	for scanCount := range cachingDecodeCount + 1 {
+		if result, _ := Scan(sources, ScanRequest{Range: row.NewTimeRange(4950, 5000)}); scanCount == cachingDecodeCount && result.BytesRead > 0 {
+			t.Errorf("repeated scan of the most recently used block read %d bytes", result.BytesRead)
+		}
 	}
 }

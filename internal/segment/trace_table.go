@@ -26,6 +26,12 @@ func FindTraceToken(expression *filter.Expression) (token uint64, ok bool) {
 	return token, ok
 }
 
+// IsLookup reports whether only rows with one trace ID match expression.
+func IsLookup(expression *filter.Expression) bool {
+	_, ok := FindTraceToken(expression)
+	return ok
+}
+
 // GetTracePageCount returns the number of pages that MergeTraceTable reads.
 func (p *Part) GetTracePageCount() int { return p.tables[traceTable].GetPageCount() }
 

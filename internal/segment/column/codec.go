@@ -43,6 +43,7 @@ type Decoder struct {
 	plane    []byte
 	integers []uint64
 	packed   packedStream
+	marks    bitString
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}

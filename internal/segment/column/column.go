@@ -1,7 +1,6 @@
 package column
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -204,27 +203,20 @@ func (c *Column) readEntries(d *Decoder) bool {
 }
 
 func (c *Column) readBytes(d *Decoder) bool {
-	c.offsets = scratch.Resize(c.offsets, c.EntryCount+1)
-	c.data = d.readByteStreamInto(c.data)
-	end := 0
-	if c.representation == entriesSized {
-		for index, length := range d.ReadIntegers(c.EntryCount) {
-			if length > uint64(len(c.data)-end) {
-				return false
-			}
-			end += int(length)
-			c.offsets[index+1] = uint32(end)
-		}
-		return end == len(c.data) && !d.Failed
+	if c.data = d.readByteStreamInto(c.data); d.Failed {
+		return false
 	}
-	c.terminatorSize = 1
-	for index := range c.EntryCount {
-		length := bytes.IndexByte(c.data[end:], 0)
-		if length < 0 {
+	if c.representation == entriesTerminated {
+		return c.locateTerminators(d)
+	}
+	c.offsets = scratch.Resize(c.offsets, c.EntryCount+1)
+	ends, end, size := c.offsets[1:], uint64(0), uint64(len(c.data))
+	for index, length := range d.ReadIntegers(c.EntryCount) {
+		if length > size-end {
 			return false
 		}
-		end += length + 1
-		c.offsets[index+1] = uint32(end)
+		end += length
+		ends[index] = uint32(end)
 	}
-	return end == len(c.data)
+	return end == size && !d.Failed
 }

@@ -24,6 +24,8 @@ func (c *Column) GetSearchCost() int {
 type Search struct {
 	// A matching entry contains Literal, and Fragment if ASCII case is ignored. Fragment is Literal unless it is longer.
 	Literal, Fragment []byte
+	// OtherFragments is optional. A matching entry also contains each of them, if ASCII case is ignored.
+	OtherFragments [][]byte
 	// ProvesMatch is optional. It reports whether every entry matches that contains text without splitting a word.
 	ProvesMatch func(text []byte) bool
 }
@@ -83,62 +85,4 @@ func (c *Column) findEntries(find func(text []byte) int, visit func(entryIndex u
 		}
 		visit(entryIndex)
 	}
-}
-
-// findCandidates visits the entries whose template has one word of the fragment, or a variable that can hold that word.
-func (t *templateTable) findCandidates(search Search, visit func(entryIndex uint32, isMatch bool)) {
-	word, formats := selectWord(search.Fragment)
-	if filter.FindFragment(t.texts.data, word) >= 0 {
-		formats |= 1 << formatText
-	}
-	results, hasCandidate := make([]struct{ isCandidate, isMatch bool }, len(t.summaries)), false
-	t.column.findFragment(word, func(code uint32) {
-		results[code].isCandidate, hasCandidate = true, true
-		results[code].isMatch = search.ProvesMatch != nil && t.hasLiteral(code, search.ProvesMatch)
-	})
-	for code, summary := range t.summaries {
-		if summary.formats&formats != 0 {
-			results[code].isCandidate, hasCandidate = true, true
-		}
-	}
-	if !hasCandidate {
-		return
-	}
-	for entryIndex, entry := range t.entries {
-		if result := results[entry.code]; result.isCandidate {
-			visit(uint32(entryIndex), result.isMatch)
-		}
-	}
-}
-
-// hasLiteral reports whether isSelected is true for one of the literals between the variables of a template.
-func (t *templateTable) hasLiteral(code uint32, isSelected func(literal []byte) bool) bool {
-	for start, index := t.column.offsets[code], t.summaries[code].firstPiece; start < t.column.offsets[code+1]; index++ {
-		end := t.pieces[index].end
-		if isSelected(t.column.data[start:end]) {
-			return true
-		}
-		start = end + 2
-	}
-	return false
-}
-
-// selectWord returns a part of fragment that a string can have only inside its template or inside one variable, and
-// the bits 1<<format of the numbers that can hold it. It prefers a part that fewer numbers can hold, then a longer one.
-func selectWord(fragment []byte) (selected []byte, formats uint32) {
-	for word := range bytes.FieldsFuncSeq(fragment, func(character rune) bool { return character < 0x80 && byteProperties[character] == 0 }) {
-		var wordFormats uint32
-		if len(bytes.Trim(word, "0123456789")) == 0 {
-			wordFormats = hexFormats | 1<<formatDecimal
-		} else if len(bytes.Trim(word, "0123456789abcdefABCDEF")) == 0 {
-			wordFormats = hexFormats
-		}
-		if selected == nil || wordFormats < formats || wordFormats == formats && len(word) > len(selected) {
-			selected, formats = word, wordFormats
-		}
-	}
-	if selected == nil {
-		return fragment, 0
-	}
-	return selected, formats
 }

@@ -25,7 +25,7 @@ func checkCandidates(t *testing.T, c *Column, literal, fragment []byte) (candida
 	t.Helper()
 	hasFragment := func(text []byte) bool { return bytes.Contains(lowerASCII(text), lowerASCII(fragment)) }
 	isProven := map[uint32]bool{}
-	c.FindCandidates(Search{literal, fragment, hasFragment}, func(entryIndex uint32, isMatch bool) { isProven[entryIndex] = isMatch })
+	c.FindCandidates(Search{literal, fragment, [][]byte{fragment[len(fragment)/2:]}, hasFragment}, func(entryIndex uint32, isMatch bool) { isProven[entryIndex] = isMatch })
 	for entryIndex := range uint32(c.EntryCount) {
 		entry := c.GetEntry(entryIndex, 0, new([]byte)).Data
 		isMatch, isCandidate := isProven[entryIndex]

@@ -1,7 +1,6 @@
 package column
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -17,48 +16,39 @@ type templateTable struct {
 	column, texts Column
 	repeated      packedStream
 	repeatedCount uint32
-	// summaries is indexed by template.
-	summaries []templateSummary
-	pieces    []templatePiece
-	bases     []uint64
-	entries   []templateEntry
-	bits      bitString
+	// delimiters has a bit for each byte of the templates, which is set for a terminator or a variableMarker.
+	delimiters bitString
+	// summaries is indexed by template, and descriptors by slot.
+	summaries   []templateSummary
+	descriptors []byte
+	bases       []uint64
+	entries     []templateEntry
+	bits        bitString
 }
 
 // templateEntry has the template of a string, and the position of its fields in the bits.
 type templateEntry struct{ code, position uint32 }
 
-type templateSummary struct {
-	firstPiece, firstBase, bitCount uint32
-	// formats has the bit 1<<format of each variable.
-	formats uint32
-}
-
-// templatePiece is a literal of a template with the slot that follows it.
-type templatePiece struct {
-	// end is the offset of the literal's end in the templates' data. format is 0 in the last piece.
-	end                 uint32
-	format, width, mode byte
-}
+type templateSummary struct{ firstSlot, firstBase, bitCount uint32 }
 
 func (t *templateTable) getMemorySize() int {
 	return t.column.GetMemorySize() + t.texts.GetMemorySize() + t.repeated.getMemorySize() +
-		16*cap(t.summaries) + 8*(cap(t.pieces)+cap(t.bases)+cap(t.entries)) + cap(t.bits)
+		12*cap(t.summaries) + 8*(cap(t.bases)+cap(t.entries)) + cap(t.delimiters) + cap(t.descriptors) + cap(t.bits)
 }
 
-// read reads what appendTemplated wrote. It reports whether that is well formed.
+// read reads what appendTemplated wrote. It reports whether that is well formed, but leaves the check of each variable to
+// Expand, which the verifier of a part calls.
 func (t *templateTable) read(d *Decoder, entryCount int) bool {
-	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.readCodes(d, row.KindString, entryCount) {
+	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.readCodes(d, row.KindString, entryCount) || !t.column.readBytes(d) {
 		return false
 	}
-	t.column.data, t.column.terminatorSize = d.readByteStreamInto(t.column.data), 1
 	if t.texts.representation, t.texts.EntryCount = entriesTerminated, d.ReadCount(MaxStreamSize/minTextVariableSize); !t.texts.readBytes(d) {
 		return false
 	}
 	if t.repeatedCount = uint32(d.ReadCount(MaxStreamSize / 2)); t.repeatedCount > 0 {
 		d.readPacked(&t.repeated, int(t.repeatedCount))
 	}
-	if descriptors := d.readPlane(d.ReadCount(len(t.column.data))); d.Failed || !t.splitTemplates(d, descriptors) || d.Failed {
+	if t.descriptors = append(t.descriptors[:0], d.readPlane(d.ReadCount(len(t.column.data)))...); !t.summarizeTemplates(d) || d.Failed {
 		return false
 	}
 	bitCount := t.locateEntries(entryCount)
@@ -87,77 +77,72 @@ func (t *templateTable) locateEntries(entryCount int) (bitCount uint64) {
 	return bitCount
 }
 
-// splitTemplates sets t.summaries, t.pieces and the offsets of the templates, and reads the bases. It reports whether
-// every variable is a whole word with a valid format and descriptor.
-func (t *templateTable) splitTemplates(d *Decoder, descriptors []byte) bool {
-	data, templateCount := t.column.data, t.column.EntryCount
-	if bytes.Count(data, []byte{variableMarker}) != len(descriptors) || bytes.Count(data, []byte{0}) != templateCount || data[len(data)-1] != 0 {
+// slotSizes has, for each descriptor, the width of its field, and above bit 32 its number of bases.
+var slotSizes = func() (sizes [256]uint64) {
+	for descriptor := range sizes {
+		sizes[descriptor] = uint64(descriptor%modeStep) | uint64(countTrue(descriptor/modeStep == modeBased))<<32
+	}
+	return sizes
+}()
+
+// summarizeTemplates sets t.delimiters and t.summaries, and reads the bases. It reports whether each variable has a
+// descriptor. It works from running totals, because a loop over the variables of each template is mispredicted.
+func (t *templateTable) summarizeTemplates(d *Decoder) bool {
+	t.delimiters = markDelimiters(t.delimiters, t.column.data, variableMarker)
+	delimiters, descriptors := t.delimiters, t.descriptors
+	d.integers = scratch.Resize(d.integers, len(descriptors)+1+len(delimiters)/8)
+	sizesBefore, delimitersBefore := d.integers[:len(descriptors)+1], d.integers[len(descriptors)+1:]
+	var size, delimiterCount uint64
+	for index, descriptor := range descriptors {
+		sizesBefore[index], size = size, size+slotSizes[descriptor]
+	}
+	sizesBefore[len(descriptors)] = size
+	for index := range delimitersBefore {
+		delimitersBefore[index] = delimiterCount
+		delimiterCount += uint64(bits.OnesCount64(delimiters.loadBits(64 * uint32(index))))
+	}
+	if int(delimiterCount) != len(descriptors)+t.column.EntryCount {
 		return false
 	}
-	t.pieces, t.summaries = scratch.Resize(t.pieces, len(descriptors)+templateCount), scratch.Resize(t.summaries, templateCount)
-	t.column.offsets = scratch.Resize(t.column.offsets, templateCount+1)
-	locatePieces(t.pieces, data)
-	flags, baseCount := t.describePieces(descriptors)
-	t.bases = scratch.Resize(t.bases, int(baseCount))
+	t.summaries = scratch.Resize(t.summaries, t.column.EntryCount)
+	var firstSlot, sizeBefore uint64
+	for code, end := range t.column.offsets[1:] {
+		endSlot := delimitersBefore[end/64] + uint64(bits.OnesCount64(delimiters.loadBits(end&^63)&(1<<(end%64)-1))-code-1)
+		t.summaries[code] = templateSummary{uint32(firstSlot), uint32(sizeBefore >> 32), uint32(sizesBefore[endSlot] - sizeBefore)}
+		firstSlot, sizeBefore = endSlot, sizesBefore[endSlot]
+	}
+	t.bases = scratch.Resize(t.bases, int(size>>32))
 	for index := range t.bases {
 		t.bases[index] = d.ReadUvarint()
 	}
-	validFlags := uint64(1<<formatDecimal | hexFormats | flagMode<<modePlain | flagMode<<modeBased)
-	if t.repeatedCount > 0 {
-		validFlags |= flagMode << modeIndirect
-	}
+	return true
+}
+
+// hasValidVariables reports whether every variable is a whole word with a valid format and descriptor.
+func (t *templateTable) hasValidVariables() bool {
+	validFormats, validModeCount := uint32(1<<formatDecimal|hexFormats), byte(modeIndirect)
 	if t.texts.EntryCount > 0 {
-		validFlags |= 1 << formatText
+		validFormats |= 1 << formatText
 	}
-	return flags&^validFlags == 0
-}
-
-// locatePieces resets pieces, one for each terminator and variableMarker of data, which has decodeMargin spare bytes.
-func locatePieces(pieces []templatePiece, data []byte) {
-	pieceIndex := 0
+	if t.repeatedCount > 0 {
+		validModeCount = modeCount
+	}
+	data := t.column.data
 	for start := 0; start < len(data); start += 64 {
-		chunk := (*[64]byte)(data[start : start+64])
-		mask := findDelimiters(chunk[0:]) | findDelimiters(chunk[8:])<<8 | findDelimiters(chunk[16:])<<16 | findDelimiters(chunk[24:])<<24 |
-			findDelimiters(chunk[32:])<<32 | findDelimiters(chunk[40:])<<40 | findDelimiters(chunk[48:])<<48 | findDelimiters(chunk[56:])<<56
-		for ; mask != 0 && pieceIndex < len(pieces); mask, pieceIndex = mask&(mask-1), pieceIndex+1 {
-			pieces[pieceIndex] = templatePiece{end: uint32(start + bits.TrailingZeros64(mask))}
+		for word := t.delimiters.loadBits(uint32(start)); word != 0; word &= word - 1 {
+			if offset := start + bits.TrailingZeros64(word); data[offset] == variableMarker && (validFormats>>data[offset+1]&1 == 0 ||
+				byteProperties[data[max(offset, 1)-1]]|byteProperties[data[offset+2]] != 0 || data[offset+2] == variableMarker) {
+				return false
+			}
 		}
 	}
+	return !slices.ContainsFunc(t.descriptors, func(descriptor byte) bool { return descriptor >= validModeCount*modeStep })
 }
 
-// findDelimiters returns one bit for each of the first eight bytes of text, which is set if the byte is 0 or 1.
-func findDelimiters(text []byte) uint64 {
-	chunk := binary.LittleEndian.Uint64(text)
-	return (^(chunk&(lowBits*0x7E) + lowBits*0x7F | chunk) & highBits) * 0x0002040810204081 >> 56
-}
-
-// Flags of describePieces, above the bit 1<<format of each format.
-const (
-	flagMode           = 1 << 32 // shifted left by the mode
-	flagMalformedShift = 40
-)
-
-// describePieces completes the located pieces, and sets t.summaries and the offsets of the templates. It returns the
-// union of the slots' flags, and the number of bases.
-func (t *templateTable) describePieces(descriptors []byte) (flags uint64, baseCount uint32) {
-	data, pieces, code := t.column.data, t.pieces, 0
-	var summary templateSummary
-	for index := range pieces {
-		piece := &pieces[index]
-		end := int(piece.end)
-		if data[end] == 0 {
-			t.summaries[code], t.column.offsets[code+1], code = summary, uint32(end+1), code+1
-			flags, summary = flags|uint64(summary.formats), templateSummary{firstPiece: uint32(index + 1), firstBase: baseCount}
-			continue
-		}
-		around, descriptor := data[end:end+3:end+3], descriptors[index-code]
-		format, mode := around[1], descriptor/modeStep
-		piece.format, piece.width, piece.mode = format, descriptor-mode*modeStep, mode
-		defects := uint32(format>>5|byteProperties[data[max(end, 1)-1]]|byteProperties[around[2]]) | countTrue(around[2] == variableMarker)
-		flags, baseCount = flags|uint64(defects)<<flagMalformedShift|flagMode<<(mode%4), baseCount+uint32(mode&modeBased)
-		summary.bitCount, summary.formats = summary.bitCount+uint32(piece.width), summary.formats|1<<(format%32)
-	}
-	return flags, baseCount
+// getFormat returns the format that follows the delimiter at offset, or 0 if that is a terminator.
+func (t *templateTable) getFormat(offset uint32) byte {
+	pair := t.column.data[offset : int(offset)+2]
+	return pair[0] * pair[1]
 }
 
 // appendEntry appends the string at entryIndex, or nothing if that is malformed and far above row.MaxRowSize.
@@ -180,38 +165,42 @@ func (t *templateTable) appendEntry(dst []byte, entryIndex uint32) []byte {
 // It is the inner loop of every page. It makes no call, so that its state stays in registers.
 func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (length, wordsLength int) {
 	code, position := t.entries[entryIndex].code, t.entries[entryIndex].position
-	templates, start, pieces := t.column.data[:cap(t.column.data)], int(t.column.offsets[code]), t.pieces[t.summaries[code].firstPiece:]
-	baseIndex := t.summaries[code].firstBase
-	for pieceIndex := range pieces {
-		piece := &pieces[pieceIndex]
-		size := int(piece.end) - start
+	templates, start := t.column.data[:cap(t.column.data)], t.column.offsets[code]
+	for slot, baseIndex := t.summaries[code].firstSlot, t.summaries[code].firstBase; ; slot++ {
+		end := t.delimiters.findMark(start)
+		size := int(end - start)
 		if length+size+decodeMargin > len(output) {
 			return -1, 0
 		}
-		copyChunks(output, length, templates, start, size)
-		if length += size; piece.format == 0 {
-			break
+		copyChunks(output, length, templates, int(start), size)
+		format := t.getFormat(end)
+		if length += size; format < formatDecimal {
+			return length, wordsLength
 		}
-		number := t.bits.getBits(position, uint32(piece.width))
-		switch start, position = int(piece.end)+2, position+uint32(piece.width); piece.mode {
-		case modePlain:
-		case modeBased:
+		descriptor := t.descriptors[slot]
+		width := uint32(slotSizes[descriptor])
+		number := t.bits.getBits(position, width)
+		switch start, position = end+2, position+width; {
+		case descriptor < modeBased*modeStep:
+		case descriptor < modeIndirect*modeStep:
 			number, baseIndex = number+t.bases[baseIndex], baseIndex+1
-		default:
+		case t.repeatedCount > 0:
 			number = t.repeated.getNumber(min(uint32(number), t.repeatedCount-1))
 		}
 		digits := (*[maxNumberDigits]byte)(output[length : length+maxNumberDigits : length+maxNumberDigits])
 		switch {
-		case piece.format == formatDecimal && number < 1e8:
+		case format == formatDecimal && number < 1e8:
 			size = putDigits(digits, spreadDecimal(number))
-		case piece.format == formatDecimal:
+		case format == formatDecimal:
 			size = putDigits(digits, spreadDecimal(number/1e8%1e8)) + 8
 			binary.LittleEndian.PutUint64(digits[size-8:], spreadDecimal(number%1e8)+lowBits*'0')
-		case piece.format != formatText:
-			size = int(piece.format-formatHex) + 1
+		case format != formatText:
+			size = int(format%formatHex) + 1
 			number <<= uint(64-4*size) & 63
 			binary.BigEndian.PutUint64(digits[:], formatHexDigits(number>>32))
 			binary.BigEndian.PutUint64(digits[8:], formatHexDigits(number&(1<<32-1)))
+		case t.texts.EntryCount == 0:
+			continue
 		default:
 			bounds := t.texts.offsets[min(uint32(number), uint32(t.texts.EntryCount-1)):]
 			if size = int(bounds[1]-bounds[0]) - 1; length+size+decodeMargin > len(output) {
@@ -226,7 +215,6 @@ func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (lengt
 			wordsLength += size + 1
 		}
 	}
-	return length, wordsLength
 }
 
 // copyChunks copies at least size bytes, and under chunkMargin more. The compiler inlines a move of at most 16 bytes.
@@ -239,12 +227,15 @@ func copyChunks(dst []byte, dstOffset int, src []byte, srcOffset, size int) {
 }
 
 // Expand replaces the templates of c, if it has any, with their strings, and keeps their words for GetWords. It
-// reports whether the strings are not far above MaxStreamSize.
+// reports whether the variables are valid and the strings are not far above MaxStreamSize.
 func (c *Column) Expand(pacer *pacing.Pacer) bool {
 	if c.representation != entriesTemplated {
 		return true
 	}
 	t := c.templates
+	if !t.hasValidVariables() {
+		return false
+	}
 	c.words = append(append(c.words[:0], t.column.data...), t.texts.data...)
 	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], scratch.Resize(c.offsets, c.EntryCount+1)
 	for entryIndex := uint32(0); entryIndex < uint32(c.EntryCount); {

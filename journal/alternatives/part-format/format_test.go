@@ -5,6 +5,7 @@ package partformat
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -146,14 +147,14 @@ func BenchmarkPart(b *testing.B) {
 			for index := range keys {
 				keys[index] = result.Matches[index].Key
 			}
-			var last logRecord
-			requireNoError(segment.Fetch(part, keys, func(r row.Row) bool {
-				if r.Key == keys[pageRows-1] {
-					last = newLogRecord(r)
-				}
-				return true
-			}))
-			checkLastRecord(b, first, last)
+			var text []byte
+			requireNoError(segment.FetchJSON(part, keys, 0, &text, nil, func() bool { return true }))
+			var last struct {
+				Time time.Time
+				Body string
+			}
+			requireNoError(json.Unmarshal(text[bytes.LastIndex(text, []byte(`{"time":`)):], &last))
+			checkLastRecord(b, first, logRecord{Time: last.Time.UnixNano(), Body: last.Body})
 		}
 	})
 }
