@@ -21,7 +21,9 @@ const (
 	warmingInterval  = 200 * time.Millisecond
 	// demandTimeout is how long after its last scan a group, or a field of it, is indexed in the background.
 	demandTimeout = 2 * time.Minute
-	// rowCacheShare is the share of the budget for decoded rows. The rest is for batch headers and token filters.
+	// retiredBodyTimeout is how long a retired shard keeps its decoded rows. Most pinned cursors have ended by then.
+	retiredBodyTimeout = 5 * time.Second
+	// rowCacheShare is the share of the budget for decoded rows. The rest is for batch headers, token filters, late rows and results.
 	rowCacheShare = 0.75
 )
 
@@ -35,7 +37,9 @@ type indexCache struct {
 
 	mutex   sync.Mutex
 	entries map[row.ShardID]indexEntry
-	demands map[row.GroupID]*groupDemand
+	// retiredAt holds when evictIndexes, which alone uses it, first saw each shard of entries retired.
+	retiredAt map[row.ShardID]time.Time
+	demands   map[row.GroupID]*groupDemand
 	// overBudgetAt is when an index was last dropped for its size. Warming it again would only repeat that.
 	overBudgetAt time.Time
 }
@@ -208,10 +212,15 @@ func (c *indexCache) evictIndexes() {
 	}
 	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(b.usedAt.UnixNano(), a.usedAt.UnixNano()) })
 	var keptSize int64
+	retiredAt := map[row.ShardID]time.Time{}
 	for _, entry := range entries {
 		// The index of a retired shard lasts as long as its file, because pinned cursors still read it.
 		if keptSize < c.indexBudget && (isServing[entry.shard] || c.store.Journals.GetLength(entry.shard) > 0) {
-			keptSize += entry.index.GetMemorySize()
+			if keptSize += entry.index.GetMemorySize(); !isServing[entry.shard] {
+				if retiredAt[entry.shard] = cmp.Or(c.retiredAt[entry.shard], time.Now()); time.Since(retiredAt[entry.shard]) > retiredBodyTimeout {
+					entry.index.ReleaseBodies()
+				}
+			}
 			continue
 		}
 		c.mutex.Lock()
@@ -221,4 +230,5 @@ func (c *indexCache) evictIndexes() {
 		c.mutex.Unlock()
 		entry.index.ReleaseCache()
 	}
+	c.retiredAt = retiredAt
 }

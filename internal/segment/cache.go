@@ -84,6 +84,13 @@ func (c *Cache) GetMemorySize() int64 {
 	return c.size
 }
 
+// growBudget adds to the budget of a cache that holds no parts or batches.
+func (c *Cache) growBudget(size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.budget += size
+}
+
 // admitsScan reports whether a scan that has read bytesRead encoded bytes may add more. Those decode to about a
 // twentieth of the budget, so a long scan leaves the rest of the cache to other queries.
 func (c *Cache) admitsScan(bytesRead int64) bool { return c != nil && bytesRead < c.budget/128 }

@@ -36,9 +36,7 @@ func TestJournalRepeatsScanWithoutBatches(t *testing.T) {
 	for _, query := range []string{`"imeou"`, "severity=ERROR", "duration_ns>250ms OR severity=WARN", "severity!=INFO NOT trace_id:*", "deadlock"} {
 		request := ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange()}
 		requireNoError(t, compareScan(t, sources, request, model))
-		for _, batch := range index.batches {
-			batch.releaseBody(index.cache)
-		}
+		index.ReleaseBodies()
 		result, err := Scan(sources, request)
 		if requireNoError(t, err); len(result.Matches) == 0 || result.BytesRead > 0 {
 			t.Errorf("%s: second scan found %d matches and read %d bytes, expected some and 0", query, len(result.Matches), result.BytesRead)

@@ -25,12 +25,6 @@ type journalBatch struct {
 	header       row.BatchHeader
 }
 
-func (b *journalBatch) releaseBody(cache *Cache) {
-	if b.body.Load() != nil {
-		cache.removeValue(cacheKey{owner: &b.body})
-	}
-}
-
 // batchOrder lists the rows of a batch by key and position. It has no pointer per row for the garbage collector to follow.
 type batchOrder struct {
 	rows []batchRow

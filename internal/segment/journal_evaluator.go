@@ -88,17 +88,17 @@ func (e *journalEvaluator) findZones(sectionIndex int, expected bool, found *zon
 	}
 }
 
-// buildFilters builds the missing token filters of a run, and reports whether there were any.
-func (e *journalEvaluator) buildFilters(run runLocation) (hasBuilt bool, err error) {
+// extendFilters completes the token filters of a run, and reports whether any grew.
+func (e *journalEvaluator) extendFilters(run runLocation) (hasGrown bool, err error) {
 	if e.predicate != nil {
-		return e.predicate.buildFilter(run)
+		return e.predicate.extendFilter(run)
 	}
 	for index := 0; index < len(e.operands) && err == nil; index++ {
-		var hasOperandBuilt bool
-		hasOperandBuilt, err = e.operands[index].buildFilters(run)
-		hasBuilt = hasBuilt || hasOperandBuilt
+		var hasOperandGrown bool
+		hasOperandGrown, err = e.operands[index].extendFilters(run)
+		hasGrown = hasGrown || hasOperandGrown
 	}
-	return hasBuilt, err
+	return hasGrown, err
 }
 
 // selectRows returns those of rows that match.

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/tovana/tollway/internal/row"
@@ -9,10 +8,9 @@ import (
 )
 
 const (
-	// prefetchedRowCount is the number of rows whose cache misses overlap, and prefetchedSize their bytes that do.
+	// prefetchedRowCount is the number of rows whose cache misses overlap.
 	prefetchedRowCount = 32
-	prefetchedSize     = 384
-	cacheLineSize      = 64
+	recentRowBits      = 5
 	// An order keeps the fetched values of one more than 1/fetchedRowDivisor of its rows, of up to maxFetchedRowSize bytes.
 	fetchedRowDivisor = 64
 	maxFetchedRowSize = 4 << 10
@@ -28,9 +26,8 @@ type journalRow struct {
 // journalFinder finds rows by key, for one goroutine.
 type journalFinder struct {
 	journalLoader
-	// copies has the batches of request, which is that of the last key.
-	request requestID
-	copies  []*journalBatch
+	// recentRows is a direct-mapped cache, by request, of found rows that are in its first batch.
+	recentRows [1 << recentRowBits]journalRow
 }
 
 func (p *journalPrefix) newFinder(pacer *pacing.Pacer) *journalFinder {
@@ -40,15 +37,32 @@ func (p *journalPrefix) newFinder(pacer *pacing.Pacer) *journalFinder {
 	return &journalFinder{journalLoader: journalLoader{journalPrefix: p, pacer: pacer}}
 }
 
-// findRow returns the first copy of the row with key.
+// findRow returns the first copy of the row with key. In a dense page, that is next to the previous row of its request.
 func (f *journalFinder) findRow(key *row.Key) (journalRow, error) {
-	if request := (requestID{key.Sequence, key.Node}); request != f.request || f.copies == nil {
-		f.index.mutex.Lock()
-		f.request, f.copies = request, f.index.copies[request]
-		f.index.mutex.Unlock()
+	recent := &f.recentRows[(key.Sequence.Low+uint64(key.Node)<<32)*probeMultipliers[0]>>(64-recentRowBits)]
+	if order := recent.order; order != nil {
+		if order.rows[recent.rowIndex].index < key.Index {
+			recent.rowIndex = min(recent.rowIndex+1, len(order.rows)-1)
+		} else {
+			recent.rowIndex = max(recent.rowIndex-1, 0)
+		}
+		if order.getKey(recent.rowIndex) == *key {
+			return *recent, nil
+		}
 	}
-	// A repeated request can have rows that its first copy rejected.
-	for _, batch := range f.copies {
+	f.index.mutex.Lock()
+	copies := f.index.copies[requestID{key.Sequence, key.Node}]
+	f.index.mutex.Unlock()
+	found, err := f.searchCopies(copies, key)
+	if err == nil && found.batch == copies[0] {
+		*recent = found
+	}
+	return found, err
+}
+
+// searchCopies tries each batch of a request, since a repeated request can have rows that its first copy rejected.
+func (f *journalFinder) searchCopies(copies []*journalBatch, key *row.Key) (journalRow, error) {
+	for _, batch := range copies {
 		if batch.offset >= f.length {
 			break
 		}
@@ -143,16 +157,4 @@ func (p *journalPrefix) fetchRows(keys []row.Key, pacer *pacing.Pacer, visit fun
 		}
 	}
 	return nil
-}
-
-// prefetchValues loads values into the processor's cache. Rows in key order are scattered over batches, and only a loop
-// this short lets the processor wait for several at once.
-func prefetchValues(values [][]byte) {
-	var sum byte
-	for _, data := range values {
-		for offset := 0; offset < min(len(data), prefetchedSize); offset += cacheLineSize {
-			sum += data[offset]
-		}
-	}
-	runtime.KeepAlive(sum)
 }

@@ -14,8 +14,9 @@ const (
 	batchesPerRead = 256
 	// batchOverhead is the memory of a journalBatch, its batchSlice and its entry in JournalIndex.copies.
 	batchOverhead = 256
-	// The results of predicates on one shard take at most 1/resultBudgetDivisor as much memory as its Cache.
-	resultBudgetDivisor = 32
+	// The results of predicates take at most minResultBudget and resultBudgetPerRow, which holds about 50 that test every row.
+	minResultBudget    = 64 << 10
+	resultBudgetPerRow = 16
 )
 
 // ReadFunc visits the encoded batches of a shard at the offsets [from, to). batch is valid only during visit.
@@ -66,11 +67,7 @@ func (p *journalPrefix) getSection(sectionIndex int) *journalSection {
 
 // NewJournalIndex returns an empty index of the shard.
 func NewJournalIndex(shard row.ShardID, cache *Cache) *JournalIndex {
-	x := &JournalIndex{shard: shard, cache: cache, tail: newJournalSection(), copies: map[requestID][]*journalBatch{}}
-	if cache != nil {
-		x.results = NewCache(cache.budget / resultBudgetDivisor)
-	}
-	return x
+	return &JournalIndex{shard: shard, cache: cache, results: NewCache(minResultBudget), tail: newJournalSection(), copies: map[requestID][]*journalBatch{}}
 }
 
 // GetPrefix returns the source of exactly the first length batches. It reads only the headers that no other call has
@@ -132,6 +129,7 @@ func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
 	}
 	batch, request := &journalBatch{header: header, offset: offset, sectionIndex: uint32(len(x.sections))}, requestID{header.Sequence, header.Node}
 	x.batches, x.copies[request] = append(x.batches, batch), append(x.copies[request], batch)
+	x.results.growBudget(resultBudgetPerRow * int64(header.RowCount))
 	extent, tail := journalExtent{header.MinTime, header.MaxTime, offset, offset + 1, int(header.RowCount)}, &x.tail
 	for rowIndex := 0; rowIndex < extent.rowCount; {
 		if rowIndex = tail.last.addSlice(batch, extent, rowIndex); tail.last.zoneCount == zonesPerRun {
@@ -163,11 +161,25 @@ func (x *JournalIndex) GetMemorySize() int64 {
 	return int64(len(batches))*batchOverhead + x.derivedSize.Load() + x.results.GetMemorySize()
 }
 
+// ReleaseBodies removes the values of all batches from the cache. Scans for the known predicates need none.
+func (x *JournalIndex) ReleaseBodies() {
+	batches, _ := x.getLayout()
+	x.releaseBodies(batches)
+}
+
+func (x *JournalIndex) releaseBodies(batches []*journalBatch) {
+	for _, batch := range batches {
+		if batch.body.Load() != nil {
+			x.cache.removeValue(cacheKey{owner: &batch.body})
+		}
+	}
+}
+
 // ReleaseCache removes the entries of the index from its cache. The index stays usable.
 func (x *JournalIndex) ReleaseCache() {
 	batches, _ := x.getLayout()
+	x.releaseBodies(batches)
 	for _, batch := range batches {
-		batch.releaseBody(x.cache)
 		x.cache.removeValue(cacheKey{owner: &batch.order})
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// timeSampleCount is the number of rows from which the time span of a section is estimated.
-const timeSampleCount = 512
+const (
+	// timeSampleCount is the number of rows from which the time span of a section is estimated.
+	timeSampleCount = 512
+	expectedRowSize = 384
+)
 
 // separateLateRows copies the rows that are far older than the rest of a full section to its late run, and returns the
 // new section. Otherwise a few late rows in each batch would make a scan of any earlier time open the whole journal.
@@ -25,18 +28,16 @@ func (l *journalLoader) separateLateRows(sectionIndex int) (*journalSection, err
 		}
 	}
 	endTime, lateCount, size := findLateEndTime(groups, section.extent.rowCount), 0, 0
-	for index, group := range groups {
-		if count := slices.IndexFunc(group.rows, func(r batchRow) bool { return r.time >= endTime }); count >= 0 {
-			groups[index].rows = group.rows[:count]
-		}
-		lateCount += len(groups[index].rows)
+	for _, group := range groups {
+		lateRows, _ := splitRows(group.rows, endTime)
+		lateCount += len(lateRows)
 	}
 	if section.isWarm = true; 0 < lateCount && lateCount <= maxRunRows {
 		var err error
+		section.lateEndTime = endTime
 		if size, err = l.buildLateRun(&section, groups, lateCount); err != nil {
 			return nil, err
 		}
-		section.lateEndTime = endTime
 	}
 	x := l.index
 	x.mutex.Lock()
@@ -65,10 +66,10 @@ func findLateEndTime(groups []rowGroup, rowCount int) int64 {
 	return max(low, math.MinInt64+margin) - margin
 }
 
-// buildLateRun moves the rows of groups, which parallels the slices of section, to its late run. It returns the memory
+// buildLateRun moves the late rows of groups, which parallels the slices of section, to its late run. It returns the memory
 // size of that.
 func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup, lateCount int) (size int, err error) {
-	var body []byte
+	body := make([]byte, 0, lateCount*expectedRowSize)
 	var lateExtent journalExtent
 	rows, rest := make([]batchRow, 0, lateCount), groups
 	section.runs, section.extent = slices.Clone(section.runs), journalExtent{}
@@ -76,14 +77,13 @@ func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup,
 		run := &section.runs[runIndex]
 		run.slices, run.journalExtent = slices.Clone(run.slices), journalExtent{}
 		for sliceIndex := range run.slices {
-			slice, group := &run.slices[sliceIndex], &rest[sliceIndex]
-			if late := group.rows; len(late) > 0 {
-				rows = append(rows, late...)
-				group.rows = rows[len(rows)-len(late):]
-				lateExtent.addExtent(journalExtent{late[0].time, late[len(late)-1].time, slice.start, slice.end, len(late)})
-				if body, err = l.moveLateRows(body, slice, group.rows); err != nil {
-					return 0, err
-				}
+			slice, group, firstRow := &run.slices[sliceIndex], &rest[sliceIndex], len(rows)
+			lateRows, otherRows := splitRows(group.rows, section.lateEndTime)
+			lateExtent.addExtent(slice.getExtent(lateRows))
+			slice.journalExtent, rows = slice.getExtent(otherRows), append(rows, lateRows...)
+			group.rows = rows[firstRow:]
+			if body, err = l.moveValues(body, slice.batch, group.rows); err != nil {
+				return 0, err
 			}
 			run.addExtent(slice.journalExtent)
 		}
@@ -98,20 +98,33 @@ func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup,
 	return size + len(body), nil
 }
 
-// moveLateRows excludes rows, which are copies of its first ones, from slice, and moves their values to the end of lateBody.
-func (l *journalLoader) moveLateRows(lateBody []byte, slice *batchSlice, rows []batchRow) ([]byte, error) {
-	order, err := l.loadOrder(slice.batch)
-	if err != nil {
-		return nil, err
+// splitRows divides sorted rows into those before time and the others.
+func splitRows(rows []batchRow, time int64) (before, others []batchRow) {
+	count := 0
+	for count < len(rows) && rows[count].time < time {
+		count++
 	}
-	if slice.rowCount -= len(rows); slice.rowCount > 0 {
-		slice.minTime = order.rows[slice.startRow+len(rows)].time
+	return rows[:count], rows[count:]
+}
+
+// getExtent returns the exact extent of consecutive rows of the slice.
+func (s *batchSlice) getExtent(rows []batchRow) journalExtent {
+	if len(rows) == 0 {
+		return journalExtent{}
 	}
-	body, err := l.loadBody(slice.batch)
-	for index := 0; index < len(rows) && err == nil; index++ {
+	return journalExtent{rows[0].time, rows[len(rows)-1].time, s.start, s.end, len(rows)}
+}
+
+// moveValues appends the values of rows, which are copies of some of batch, to lateBody, and updates their offsets.
+func (l *journalLoader) moveValues(lateBody []byte, batch *journalBatch, rows []batchRow) ([]byte, error) {
+	for index := range rows {
+		body, err := l.loadBody(batch)
+		if err != nil {
+			return nil, err
+		}
 		values := rows[index].getValues(body)
 		rows[index].valuesOffset, lateBody = uint32(len(lateBody)), row.AppendBytes(lateBody, values)
 		l.pacer.AddWork(300 + len(values)/4)
 	}
-	return lateBody, err
+	return lateBody, nil
 }

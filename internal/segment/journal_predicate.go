@@ -55,22 +55,22 @@ func (p *journalPredicate) getSection(sectionIndex int) *predicateSection {
 	if section.sectionResults == nil {
 		layout := p.loader.getSection(sectionIndex)
 		section.sectionResults = p.results.getSection(sectionIndex)
-		if p.usesFilters && bits.TrailingZeros32(^section.probedRuns.Load()) < layout.countFinalRuns() {
+		if p.usesFilters && bits.TrailingZeros32(^section.probedRuns.Load()) < len(layout.runs)+min(1, layout.last.zoneCount) {
 			section.filters = layout.filters.getField(p.field.field)
 		}
 	}
 	return section
 }
 
-func (p *journalPredicate) buildFilter(run runLocation) (bool, error) {
-	return p.loader.buildFilter(run.section, run.runIndex, p.sections[run.sectionIndex].filters)
+func (p *journalPredicate) extendFilter(run runLocation) (bool, error) {
+	return p.loader.extendFilter(run.section, run.runIndex, p.sections[run.sectionIndex].filters)
 }
 
 // findZones is journalEvaluator.findZones.
 func (p *journalPredicate) findZones(sectionIndex int, expected bool, found *zoneCandidates) {
 	section := p.getSection(sectionIndex)
 	if p.loader.pacer.AddWork(100); section.filters != nil {
-		p.probeFilters(section)
+		p.probeFilters(section, len(p.loader.getSection(sectionIndex).runs))
 	}
 	for runIndex := range found.byTokens {
 		if expected {
@@ -84,22 +84,25 @@ func (p *journalPredicate) findZones(sectionIndex int, expected bool, found *zon
 
 // probeFilters adds the verdicts of new token filters to section. It stores them last, because each store would wait
 // for the cache misses before it.
-func (p *journalPredicate) probeFilters(section *predicateSection) {
-	newRuns := section.filters.builtRuns.Load() &^ section.probedRuns.Load()
-	if newRuns == 0 {
-		return
+func (p *journalPredicate) probeFilters(section *predicateSection, lastRun int) {
+	var prunedZones sectionZones
+	probedRuns := section.probedRuns.Load()
+	section.filters.mutex.Lock()
+	for runIndex := range prunedZones {
+		if f := &section.filters.runs[runIndex]; probedRuns>>runIndex&1 == 0 && runIndex <= lastRun {
+			if prunedZones[runIndex] = ^f.findZones(p.Predicate, &p.tokens); f.isFinal {
+				probedRuns |= 1 << runIndex
+			}
+		}
 	}
-	var zones sectionZones
-	for runs := newRuns; runs != 0; runs &= runs - 1 {
-		runIndex := bits.TrailingZeros32(runs)
-		zones[runIndex] = section.filters.runs[runIndex].findZones(p.Predicate, &p.tokens)
+	section.filters.mutex.Unlock()
+	for runIndex, zones := range prunedZones {
+		if zones != 0 {
+			section.prunedZones[runIndex].Or(zones)
+			p.loader.pacer.AddWork(100)
+		}
 	}
-	for runs := newRuns; runs != 0; runs &= runs - 1 {
-		runIndex := bits.TrailingZeros32(runs)
-		section.prunedZones[runIndex].Store(^zones[runIndex])
-	}
-	section.probedRuns.Or(newRuns)
-	p.loader.pacer.AddWork(100 * bits.OnesCount32(newRuns))
+	section.probedRuns.Or(probedRuns)
 }
 
 // selectRows returns those of rows that match. It tests only those that no scan has tested yet.
@@ -134,6 +137,7 @@ func (p *journalPredicate) testRows(z *journalZone, rows rowMask) (tested, match
 	if body == nil {
 		return z.allRows, p.selectOrigins(z), nil
 	}
+	prefetchZone(body, order.rows[z.startRow:], rows)
 	for rest := rows; rest != 0; rest &= rest - 1 {
 		r := &order.rows[z.startRow+bits.TrailingZeros64(rest)]
 		positions := p.field.getPositions(r.shapeCode)

@@ -24,7 +24,7 @@ type predicateResults struct {
 
 // sectionResults is indexed like journalSection.getRun.
 type sectionResults struct {
-	// probedRuns has the bit of each run for which prunedZones has what its token filter rules out.
+	// probedRuns has the bit of each run for which prunedZones has all that its final token filter rules out.
 	probedRuns atomic.Uint32
 	// No row of falseZones matches, and every row of trueZones.
 	prunedZones, falseZones, trueZones [runsPerSection + 1]atomic.Uint64

@@ -162,8 +162,8 @@ func (j *journalScan) openRun(location runLocation, zones, passedZones zoneMask)
 	}
 	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
 	if zones != 0 && j.Range.High.Time > run.maxTime {
-		var hasNewFilters bool
-		if hasNewFilters, err = j.evaluator.buildFilters(location); hasNewFilters {
+		var hasGrown bool
+		if hasGrown, err = j.evaluator.extendFilters(location); hasGrown {
 			zones, passedZones = j.findRunZones(location)
 		}
 	}
@@ -203,6 +203,9 @@ func (j *journalScan) openSlice(n *scanNode) (err error) {
 		n.zones = 0
 	} else {
 		n.zones &= slice.getZones(n.rows)
+	}
+	if bits.OnesCount64(n.zones) == 1 && n.rows.end-n.rows.start == slice.rowCount { // The zone's own bound would only cost a cache miss.
+		return j.evaluateZone(n)
 	}
 	j.moveSlice(n)
 	return nil

@@ -40,7 +40,7 @@ func (l *journalLoader) warmRun(section *journalSection, runIndex int, fields []
 		}
 	}
 	for _, field := range fields {
-		if _, err := l.buildFilter(section, runIndex, section.filters.getField(field)); err != nil {
+		if _, err := l.extendFilter(section, runIndex, section.filters.getField(field)); err != nil {
 			return err
 		}
 	}
@@ -54,9 +54,7 @@ func (x *JournalIndex) ReleaseWarmedBatches() {
 	for _, section := range slices.Backward(sections) {
 		if section.isWarm {
 			// The last batch can continue in the next section.
-			for _, batch := range batches[:section.runs[runsPerSection-1].getLastBatch().offset] {
-				batch.releaseBody(x.cache)
-			}
+			x.releaseBodies(batches[:section.runs[runsPerSection-1].getLastBatch().offset])
 			return
 		}
 	}
