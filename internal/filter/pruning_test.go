@@ -32,6 +32,11 @@ func checkPruning(t *testing.T, query string, predicate *Predicate, value row.Va
 			t.Fatalf("query %s matches %s, which lacks the fragment %q", query, text, fragment)
 		}
 	}
+	if required := predicate.GetRequiredGrams(); len(required) > 0 && value.Kind == row.KindString {
+		if grams := listGramTokens(value.Data); slices.ContainsFunc(required, func(gram uint64) bool { return !slices.Contains(grams, gram) }) {
+			t.Fatalf("query %s matches %s, but its grams exclude it", query, text)
+		}
+	}
 	if value.Kind == row.KindString && !bytes.Contains(value.Data, predicate.GetRequiredLiteral()) {
 		t.Fatalf("query %s matches %s, which lacks the literal %q", query, text, predicate.GetRequiredLiteral())
 	}

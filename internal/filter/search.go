@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/tovana/tollway/internal/row"
@@ -27,6 +28,9 @@ type search struct {
 	asciiFragment []byte
 	// otherFragments are in every matching text if only ASCII case is ignored.
 	otherFragments [][]byte
+	// grams is computed on first use, because a coordinator parses queries that it does not run.
+	grams     []uint64
+	gramsOnce sync.Once
 }
 
 // splitASCIIFolded iterates over the stretches of text whose case variants are all ASCII. K and S are left out, because

@@ -18,6 +18,8 @@ const (
 	idleBudgetDivisor = 16
 	maxIdleBlocks     = 256
 	maxFetchedBlocks  = 4
+	// After a fetch of under minIdleFetchedRows rows, the memory is worth more to the next block, for being in the processor's cache.
+	minIdleFetchedRows = 128
 )
 
 var (

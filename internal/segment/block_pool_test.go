@@ -53,9 +53,11 @@ func TestFetchReusesScannedBlock(t *testing.T) {
 	file := readCounter{bytes.NewReader(built.file), map[int64]int{}}
 	part, err := OpenPart(file, built.info, NewCache(1<<30))
 	requireNoError(t, err)
-	requireNoError(t, compareScan(t, []Source{part}, ScanRequest{Filter: parseQuery(t, `"quest"`), Range: row.FullRange()}, buildModel(t, batches)))
+	_, err = Scan([]Source{part}, ScanRequest{Filter: parseQuery(t, `"quest"`), Range: row.FullRange()})
+	requireNoError(t, err)
+	checkFetch(t, part, buildModel(t, batches)[2000])
 	for offset, count := range file.counts {
-		if count > 1 {
+		if count > 1 && offset < part.tableOffsets[0] { // Two tokens can share a page.
 			t.Errorf("offset %d was read %d times, expected once", offset, count)
 		}
 	}

@@ -63,6 +63,8 @@ func BenchmarkColdBlock(b *testing.B) {
 			{"absent_word", "service.name=checkout AND absent"},
 			{"rare_word", "service.name=checkout AND body:checksum mismatch"},
 			{"substring", `"ksum mismat"`},
+			{"rare_substring", `body:"OMKill"`},
+			{"rare_regex", `body=~"0x[0-9a-f]{16}"`},
 			{"regex", `body=~"[0-9]+ of [0-9]+ [a-z]+ un[a-z]+$"`},
 			{"hex_regex", `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`},
 			{"errors", "service.name=checkout AND severity=ERROR"},

@@ -69,7 +69,6 @@ func TestUnknownVersionIsNotCorrupt(t *testing.T) {
 	part, _ := buildSmallPart(t, 1)
 	end := len(part.file) - footerSize
 	index := part.file[end-int(binary.LittleEndian.Uint32(part.file[end:])) : end]
-	part.file[len(fileHeader)-1]++
 	index[0]++
 	part.info.MetadataHash = xxh3.Hash(index)
 	_, openErr := OpenPart(bytes.NewReader(part.file), part.info, nil)

@@ -23,7 +23,9 @@ func (r *partReader) seekKey(key *row.Key) (int, error) {
 			return 0, err
 		}
 	}
-	r.blockUse = useFetch
+	if r.fetchedCount++; r.fetchedCount == minIdleFetchedRows {
+		r.blockUse = useFetch
+	}
 	if rowIndex := r.findKey(key); rowIndex >= 0 {
 		return rowIndex, nil
 	}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	// fileHeader is the magic and the format version.
+	// formatVersion starts the index. Version 1 has no S2 streams and no grams, and is still read.
+	formatVersion = 2
+	// fileHeader is the same in both versions.
 	fileHeader = "TWPART\x00\x01"
 	// footerSize is the size of the last field of a file, which is the size of its index.
 	footerSize = 4

@@ -16,7 +16,8 @@ func TestTemplatedScanMatchesModel(t *testing.T) {
 	traceID := findTraceID(t, batches)
 	for _, query := range []string{
 		"deadlock", "DEADLOCK", "NOT timeout severity=ERROR", "timeout OR deadlock", `"imeou"`, `"0x"`, `"00"`, `body=~"(?i)DEAD.?LOCK.*[0-9]{7}"`,
-		`body=~"[0-9]+ of [0-9]+"`, "severity=ERROR", "severity=WARN", `body=~"^ in "`, `body=~"ms$"`, "ms", "eth", "sent", "trace_id=" + traceID, "NOT trace_id=" + traceID, "trace_id=" + traceID[8:],
+		`body=~"[0-9]+ of [0-9]+"`, `body=~"sent [0-9]+ bytes in 1[0-9] ms"`, `"interface eth1, metric"`,
+		"severity=ERROR", "severity=WARN", `body=~"^ in "`, `body=~"ms$"`, "ms", "eth", "sent", "trace_id=" + traceID, "NOT trace_id=" + traceID, "trace_id=" + traceID[8:],
 	} {
 		t.Run(query, func(t *testing.T) {
 			t.Parallel()
@@ -67,6 +68,17 @@ func TestJournalKeepsOrdersAndSparseRowsInFullCache(t *testing.T) {
 	}
 	if readCount > 0 {
 		t.Errorf("repeated scan and fetch read %d batches, expected 0", readCount)
+	}
+}
+
+func TestGramsRuleOutBlocks(t *testing.T) {
+	batches, _ := generateWorkload(t, workload.MixReference, 12_000)
+	sources := openParts(t, buildParts(t, batches, BuilderOptions{geometry: &geometry{256, 1 << 20, 1 << 20}}), nil)
+	for _, query := range []string{`"eadloc"`, `body=~"(?i)[a-z]+ DETECT"`} {
+		result, err := Scan(sources, ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange()})
+		if requireNoError(t, err); len(result.Matches) == 0 || result.BlocksScanned > int64(len(result.Matches))+1 {
+			t.Errorf("%s: scan read %d blocks for %d matches, expected about one each", query, result.BlocksScanned, len(result.Matches))
+		}
 	}
 }
 

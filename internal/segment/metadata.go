@@ -24,7 +24,7 @@ const (
 // tablePrecisions holds the negated base 2 logarithm of each table's false-positive rate per frame.
 var tablePrecisions = [tableCount]uint8{wordTable: 7, traceTable: 16}
 
-var traceFieldHash = hashField(row.SectionTop, []byte("trace_id"))
+var traceFieldHash, bodyFieldHash = hashField(row.SectionTop, []byte("trace_id")), hashField(row.SectionTop, []byte("body"))
 
 // hashField identifies a field name in the index, and salts its tokens. Names with one label name share the hash, so that
 // a predicate skips blocks by either.
@@ -67,7 +67,8 @@ func (s *fieldSummary) getBounds(frameIndex int) (low, high float32) {
 
 // metadata is the decoded index of a part.
 type metadata struct {
-	frames []frame
+	version uint64
+	frames  []frame
 	// fields lists every field, unless it has maxListedFields elements.
 	fields []fieldSummary
 	tables [tableCount]tokenindex.Table
@@ -75,8 +76,13 @@ type metadata struct {
 	tableOffsets [tableCount + 1]int64
 }
 
+// hasGrams reports whether the word table lists the grams of a field's values, besides their words.
+func (m *metadata) hasGrams(fieldHash uint64, kind row.Kind) bool {
+	return fieldHash == bodyFieldHash && kind == row.KindString && m.version >= 2
+}
+
 func (m *metadata) appendIndex(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, formatVersion), uint64(len(m.frames)))
+	dst = binary.AppendUvarint(append(dst, byte(m.version)), uint64(len(m.frames)))
 	var previousTime int64
 	for _, f := range m.frames {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(f.header.size)), uint64(f.dataSize))
@@ -99,10 +105,10 @@ func (m *metadata) appendIndex(dst []byte) []byte {
 func decodeIndex(encoded []byte) *metadata {
 	reader := row.Reader{Rest: encoded}
 	version, frameCount := reader.ReadUvarint(), reader.ReadUvarint()
-	if version != formatVersion || frameCount > uint64(len(encoded)/4) {
+	if frameCount > uint64(len(encoded)/4) {
 		return nil
 	}
-	m := &metadata{frames: make([]frame, frameCount)}
+	m := &metadata{version: version, frames: make([]frame, frameCount)}
 	offset, previousTime := int64(len(fileHeader)), int64(0)
 	for index := range m.frames {
 		f := &m.frames[index]

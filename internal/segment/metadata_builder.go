@@ -32,10 +32,11 @@ type metadataBuilder struct {
 	fieldIndexes map[uint64]int
 	sinks        [tableCount]tokenSink
 	tokens       []uint64
+	grams        filter.GramSet
 }
 
 func (b *metadataBuilder) reset(pacer *pacing.Pacer, sinks [tableCount]tokenSink) {
-	b.metadata, b.pacer, b.fieldIndexes, b.sinks = metadata{}, pacer, map[uint64]int{}, sinks
+	b.metadata, b.pacer, b.fieldIndexes, b.sinks = metadata{version: formatVersion}, pacer, map[uint64]int{}, sinks
 }
 
 // listField records that the field has a value of its kind. The summary is nil if too many fields are listed.
@@ -60,6 +61,9 @@ func (b *metadataBuilder) addColumn(f field, values *column.Column) {
 	}
 	if !hasTokens(f.kind) {
 		return
+	}
+	if b.hasGrams(hash, f.kind) {
+		b.addGrams(hash, values.GetTextWithoutNumbers())
 	}
 	if text, ok := values.GetWords(); ok {
 		for len(text) > 0 {
@@ -110,9 +114,19 @@ func (b *metadataBuilder) addValue(f field, value row.Value) {
 	case f.kind == row.KindFloat:
 		b.widenBounds(summary, value.Float(), value.Float())
 	case hasTokens(f.kind):
+		if b.hasGrams(hash, f.kind) {
+			b.addGrams(hash, value.Data)
+		}
 		b.tokens = filter.AppendTokens(b.tokens, value)
 		b.flushTokens(hash)
 	}
+}
+
+func (b *metadataBuilder) addGrams(fieldHash uint64, text []byte) {
+	b.grams.AddText(text)
+	b.pacer.AddWork(len(text))
+	b.tokens = b.grams.MoveTokens(b.tokens)
+	b.flushTokens(fieldHash)
 }
 
 func (b *metadataBuilder) flushTokens(fieldHash uint64) {

@@ -65,9 +65,9 @@ func (p *Part) readIndex() error {
 	if err != nil {
 		return err
 	}
-	// The version in the header has no checksum, so only this one can tell another format from damage.
+	// The header has no checksum, so only the index can tell another format from damage.
 	version, _ := binary.Uvarint(encoded)
-	if err := failure.CheckVersion("part", version, formatVersion); err != nil {
+	if err := failure.CheckVersion("part", version, formatVersion); err != nil && version != 1 {
 		return err
 	}
 	m := decodeIndex(encoded)

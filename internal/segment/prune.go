@@ -18,8 +18,13 @@ func (r *partReader) pruneBlocks(expression *filter.Expression, candidates []boo
 	}
 	switch expression.Operator {
 	case filter.OperatorAnd:
-		for _, operand := range expression.Operands {
-			r.pruneBlocks(operand, candidates)
+		// A search usually rules out more than a service or a severity, whose pages then need not be read.
+		for _, isSearch := range [...]bool{true, false} {
+			for _, operand := range expression.Operands {
+				if countSearches(operand) > 0 == isSearch {
+					r.pruneBlocks(operand, candidates)
+				}
+			}
 		}
 	case filter.OperatorOr:
 		// excluded holds the candidates that every operand so far has ruled out.
@@ -68,6 +73,9 @@ func (r *partReader) markFieldFrames(predicate *filter.Predicate, fieldHash uint
 		switch tokens, canMatch := predicate.GetRequiredTokens(kind); {
 		case !canMatch:
 		case hasTokens(kind):
+			if r.part.hasGrams(fieldHash, kind) {
+				tokens = append(slices.Clip(tokens), predicate.GetRequiredGrams()...)
+			}
 			r.markTokenFrames(fieldHash, tokens[:min(len(tokens), maxProbedTokens)], frames)
 		case hasBounds(kind) && summary != nil:
 			for index := range frames {

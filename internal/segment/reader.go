@@ -28,6 +28,8 @@ type partReader struct {
 	// isBlockPrivate is set if the reader owns the current block, which is then valid only until leaveBlock.
 	isBlockPrivate bool
 	blockUse       blockUse
+	// fetchedCount counts the keys that seekKey has found in the current block.
+	fetchedCount int
 }
 
 func (p *Part) newReader(pacer *pacing.Pacer) *partReader {
@@ -84,7 +86,7 @@ func (r *partReader) leaveBlock() {
 	if r.isBlockPrivate {
 		r.cache.addIdleBlock(idleBlock{frame: r.part.blocks[r.blockIndex].frame, block: r.block, dictionary: r.dictionary, use: r.blockUse})
 	}
-	r.block, r.isBlockPrivate, r.blockUse = nil, false, useNone
+	r.block, r.isBlockPrivate, r.blockUse, r.fetchedCount = nil, false, useNone, 0
 }
 
 // readBlock sets r.block from the file.

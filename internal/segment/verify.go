@@ -32,7 +32,7 @@ var verifierPool = sync.Pool{New: func() any { return new(verifier) }}
 func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	part := &Part{file: bytes.NewReader(file), info: info}
 	if int64(len(file)) != info.FileSize || !bytes.HasPrefix(file, []byte(fileHeader)) {
-		return newCorruptError("file of %d bytes is not a part of %d bytes in format version %d", len(file), info.FileSize, formatVersion)
+		return newCorruptError("file of %d bytes is not a part of %d bytes", len(file), info.FileSize)
 	}
 	if err := part.readIndex(); err != nil {
 		return err
@@ -42,6 +42,7 @@ func Verify(file []byte, info catalog.PartInfo, yield func()) error {
 	v.pacer = pacing.Pacer{Yield: yield}
 	v.reader, v.summarizer.info = partReader{part: part, pacer: &v.pacer, isTransient: true}, catalog.PartInfo{}
 	v.metadata.reset(&v.pacer, [...]tokenSink{&v.tokens[wordTable], &v.tokens[traceTable]})
+	v.metadata.version = part.version
 	for index, table := range part.tables {
 		v.tokens[index].Reset(table)
 	}

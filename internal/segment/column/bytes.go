@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tovana/tollway/internal/row"
@@ -15,10 +16,12 @@ import (
 const (
 	codecRaw = iota
 	codecZstd
+	codecS2
 )
 
 const (
 	minCompressedLength = 128
+	maxS2SizePerValue   = 6
 	zstdBlockSize       = 64 << 10
 	zstdWindowSize      = 512 << 10
 	// decodeMargin is the spare output capacity that lets the zstd decoder copy in whole words.
@@ -30,21 +33,39 @@ const (
 var zstdDecoder, _ = zstd.NewReader(nil,
 	zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxStreamSize+decodeMargin))
 
-// AppendBytes appends a stream that holds data, compressed if that saves at least a sixteenth.
-func (e *Encoder) AppendBytes(dst, data []byte) []byte { return e.appendByteStream(dst, data, 0) }
+// AppendBytes appends a stream that holds data, in S2 if that saves at least a sixteenth. S2 decodes several times as
+// fast as zstd, so it suits what a reader needs for every row.
+func (e *Encoder) AppendBytes(dst, data []byte) []byte {
+	return e.appendByteStream(dst, data, codecS2, 0)
+}
 
-// appendByteStream is AppendBytes, except that compression must also save minSavedSize bytes.
-func (e *Encoder) appendByteStream(dst, data []byte, minSavedSize int) []byte {
-	if len(data) < minCompressedLength+minSavedSize || e.compressZstd(data) != nil || len(e.compressed) > len(data)-max(len(data)/16, minSavedSize) {
+// appendByteStream is AppendBytes with any codec, which must also save minSavedSize bytes.
+func (e *Encoder) appendByteStream(dst, data []byte, codec byte, minSavedSize int) []byte {
+	if len(data) < minCompressedLength+minSavedSize || e.compressBytes(data, codec) != nil || len(e.compressed) > len(data)-max(len(data)/16, minSavedSize) {
 		return appendRawBytes(dst, data)
 	}
-	return row.AppendBytes(binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))), e.compressed)
+	return row.AppendBytes(binary.AppendUvarint(append(dst, codec), uint64(len(data))), e.compressed)
+}
+
+// appendDictionaryBytes appends the entries of a dictionary of valueCount values, in zstd only if they are large in S2.
+func (e *Encoder) appendDictionaryBytes(dst, data []byte, valueCount int) []byte {
+	// Starting to decompress costs as much as reading many rows, so it must save a bit per value.
+	start, minSavedSize := len(dst), valueCount/8
+	if dst = e.appendByteStream(dst, data, codecS2, minSavedSize); len(dst)-start <= maxS2SizePerValue*valueCount {
+		return dst
+	}
+	return e.appendByteStream(dst[:start], data, codecZstd, minSavedSize)
 }
 
 func appendRawBytes(dst, data []byte) []byte { return row.AppendBytes(append(dst, codecRaw), data) }
 
-// compressZstd sets e.compressed. It uses the streaming interface so that it can yield between zstd blocks.
-func (e *Encoder) compressZstd(data []byte) (err error) {
+// compressBytes sets e.compressed. It uses zstd's streaming interface so that it can yield between blocks.
+func (e *Encoder) compressBytes(data []byte, codec byte) (err error) {
+	if codec == codecS2 {
+		e.compressed = s2.Encode(scratch.Resize(e.compressed, s2.MaxEncodedLen(len(data))), data)
+		e.Pacer.AddWork(len(data))
+		return nil
+	}
 	if e.zstd == nil {
 		e.zstd, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 			zstd.WithEncoderCRC(false), zstd.WithWindowSize(zstdWindowSize), zstd.WithAllLitEntropyCompression(true))
@@ -70,16 +91,23 @@ func (d *Decoder) ReadByteStream() []byte { return d.readByteStreamInto(nil) }
 
 // readByteStreamInto is ReadByteStream that reuses buffer if it is large enough. The result has decodeMargin spare bytes.
 func (d *Decoder) readByteStreamInto(buffer []byte) []byte {
-	if d.ReadCount(codecZstd) == codecRaw {
+	codec := d.ReadCount(codecS2)
+	if codec == codecRaw {
 		stored := d.ReadBytes()
 		return append(scratch.Resize(buffer, len(stored)+decodeMargin)[:0], stored...)
 	}
 	size, compressed := d.ReadCount(MaxStreamSize), d.ReadBytes()
 	buffer = scratch.Resize(buffer, size+decodeMargin)
-	data, err := zstdDecoder.DecodeAll(compressed, buffer[:0:size+decodeMargin])
+	var data []byte
+	var err error
+	if codec == codecZstd {
+		data, err = zstdDecoder.DecodeAll(compressed, buffer[:0:size+decodeMargin])
+	} else if decodedSize, _ := s2.DecodedLen(compressed); decodedSize == size { // After an error, Decode fails too.
+		data, err = s2.Decode(buffer, compressed)
+	}
 	if err != nil || len(data) != size {
 		d.fail()
 		return nil
 	}
-	return append(buffer[:0], data...) // This copies nothing if DecodeAll kept the buffer.
+	return append(buffer[:0], data...) // This copies nothing if the decoder kept the buffer.
 }

@@ -2,6 +2,7 @@ package column
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 
@@ -41,8 +42,10 @@ type Column struct {
 
 	// templates is valid for entriesTemplated.
 	templates *templateTable
-	// words has the templates and the variables of a column that was entriesTemplated before its expansion.
-	words []byte
+	// words has the templates and the variables of a column that was entriesTemplated before its expansion. Its numbers
+	// start at numbersOffset.
+	words         []byte
+	numbersOffset int
 }
 
 // GetWords returns zero-terminated strings with the words of the entries, if it has them at hand.
@@ -51,6 +54,20 @@ func (c *Column) GetWords() (text []byte, ok bool) {
 		return c.words, true
 	}
 	return c.data, c.terminatorSize > 0 && c.Kind == row.KindString
+}
+
+// GetTextWithoutNumbers returns a text that contains each word of an expanded KindString column, except perhaps the
+// decimal and hexadecimal numbers.
+func (c *Column) GetTextWithoutNumbers() []byte {
+	if len(c.words) > 0 {
+		return c.words[:c.numbersOffset]
+	}
+	return c.data
+}
+
+// startWords sets c.words to the words other than numbers.
+func (c *Column) startWords(templates, texts []byte) {
+	c.words, c.numbersOffset = append(append(c.words[:0], templates...), texts...), len(templates)+len(texts)
 }
 
 // reset empties the column and keeps its buffers.
@@ -74,14 +91,40 @@ func (c *Column) getCode(valueIndex uint32) uint32 {
 // MapCodes sets each element of mapped to the element of table at the entry index of the value with the same index.
 // c is a dictionary, and table has one element per entry.
 func MapCodes[T any](c *Column, table, mapped []T) {
-	var codes [groupSize]uint64
-	for groupIndex := range c.codes.groups {
-		target := mapped[groupIndex*groupSize : min(len(mapped), (groupIndex+1)*groupSize)]
-		c.codes.unpackGroup(groupIndex, codes[:len(target)])
-		for index := range target {
-			target[index] = table[min(uint32(codes[index%groupSize]), uint32(len(table)-1))]
+	for start, codes := range c.listCodes(len(mapped)) {
+		target := mapped[start:][:len(codes)]
+		for index, code := range codes {
+			target[index] = *getClamped(table, code)
 		}
 	}
+}
+
+// listCodes iterates over the groups of valueCount values, each with the index of its first value and the codes for getClamped.
+func (c *Column) listCodes(valueCount int) iter.Seq2[int, []uint64] {
+	return func(yield func(int, []uint64) bool) {
+		var buffer [groupSize]uint64
+		for start := 0; start < valueCount; start += groupSize {
+			codes := buffer[:min(groupSize, valueCount-start)]
+			if c.IsDictionary {
+				c.codes.unpackGroup(start/groupSize, codes)
+			} else {
+				for index := range codes {
+					codes[index] = uint64(start + index)
+				}
+			}
+			if !yield(start, codes) {
+				return
+			}
+		}
+	}
+}
+
+// getClamped returns the element of table for a code, as getCode interprets it.
+func getClamped[T any](table []T, code uint64) *T {
+	if index := uint(uint32(code)); index < uint(len(table)) {
+		return &table[index]
+	}
+	return &table[len(table)-1]
 }
 
 // GetEntry returns an entry as a value of a row with the time rowTime. The value can alias buffer.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,25 +42,6 @@ func (e *Encoder) AppendColumn(dst []byte, kind row.Kind, buffer []byte, values 
 	return e.appendPrepared(dst, c), &c.Column
 }
 
-// BuildColumn returns what AppendColumn would, in new memory and without the work of compressing it.
-func (e *Encoder) BuildColumn(kind row.Kind, buffer []byte, values []Span, rowTimes []int64) *Column {
-	c := &preparedColumn{entryIndexes: e.column.entryIndexes, entryNumbers: e.column.entryNumbers}
-	e.prepareColumn(c, kind, buffer, values, rowTimes)
-	packNumbers := func(p *packedStream, numbers []uint64) {
-		p.bits = e.column.codes.bits
-		e.packNumbers(p, numbers)
-		e.column.codes.bits, p.bits = p.bits, slices.Clone(p.bits)
-	}
-	if c.IsDictionary {
-		packNumbers(&c.codes, c.entryIndexes)
-	}
-	if c.representation >= entriesNumbers {
-		packNumbers(&c.numbers, c.entryNumbers)
-	}
-	e.column.entryIndexes, e.column.entryNumbers = c.entryIndexes, c.entryNumbers
-	return new(c.Column)
-}
-
 func (e *Encoder) prepareColumn(c *preparedColumn, kind row.Kind, buffer []byte, values []Span, rowTimes []int64) {
 	c.reset(kind)
 	entries := values
@@ -84,11 +64,10 @@ func (c *preparedColumn) getPreparedCode(valueIndex int) uint64 {
 }
 
 func (e *Encoder) appendPrepared(dst []byte, c *preparedColumn) []byte {
-	start, minSavedSize := len(dst), 0
+	start := len(dst)
 	dst = binary.AppendUvarint(append(dst, byte(c.representation)), uint64(c.EntryCount))
 	if c.IsDictionary {
-		// Starting to decompress costs as much as reading a hundred rows, so it must save a bit per value.
-		dst, minSavedSize = e.appendPacked(dst, &c.codes, c.entryIndexes), len(c.entryIndexes)/8
+		dst = e.appendPacked(dst, &c.codes, c.entryIndexes)
 	}
 	switch {
 	case c.representation >= entriesNumbers:
@@ -99,15 +78,17 @@ func (e *Encoder) appendPrepared(dst []byte, c *preparedColumn) []byte {
 			return dst
 		}
 		templatedEnd := len(dst)
-		if dst = e.AppendBytes(dst, c.data); len(dst)-templatedEnd >= templatedEnd-entriesStart {
+		if dst = e.appendByteStream(dst, c.data, codecZstd, 0); len(dst)-templatedEnd >= templatedEnd-entriesStart {
 			return dst[:templatedEnd]
 		}
 		dst[start] = entriesTerminated
 		return append(dst[:entriesStart], dst[templatedEnd:]...)
 	case c.Kind == row.KindID:
 		dst = appendRawBytes(dst, c.data)
+	case c.IsDictionary:
+		dst = e.appendDictionaryBytes(dst, c.data, len(c.entryIndexes))
 	default:
-		dst = e.appendByteStream(dst, c.data, minSavedSize)
+		dst = e.appendByteStream(dst, c.data, codecZstd, 0)
 	}
 	if c.representation == entriesSized {
 		e.integers = scratch.Resize(e.integers, c.EntryCount)

@@ -16,8 +16,8 @@ const (
 	deltaFlag = 16
 	// minHuffmanLength is the length of the shortest Huffman-coded plane that a reader accepts.
 	minHuffmanLength = 64
-	// minHuffmanSaving is the number of bytes that a Huffman table must save, because reading one takes 2 to 4 µs.
-	minHuffmanSaving = 128
+	// minHuffmanSaving is the number of bytes that a Huffman table must save, because reading one takes 4 to 8 µs.
+	minHuffmanSaving = 1024
 )
 
 // AppendIntegers appends a stream of numbers, whose count the decoder must know. It stores the numbers or their

@@ -31,7 +31,8 @@ func TestJSONWriterMatchesValueJSON(t *testing.T) {
 			spans[index] = Span{Start: uint32(start), End: uint32(len(buffer))}
 		}
 		var writer JSONWriter
-		c, longPrefix := encoder.BuildColumn(test.kind, buffer, spans, nil), strings.Repeat("p", shortTextSize)
+		_, c := encoder.AppendColumn(nil, test.kind, buffer, spans, nil)
+		longPrefix := strings.Repeat("p", shortTextSize)
 		var rows []*JSONRow
 		var ranks []uint32
 		for index := range len(spans) - 1 {

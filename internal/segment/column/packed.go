@@ -29,7 +29,7 @@ type packedGroup struct {
 type bitString []byte
 
 const (
-	bitMargin     = 9
+	bitMargin     = 16
 	minLoadedBits = 57
 )
 
@@ -176,8 +176,12 @@ func (d *Decoder) ReadPacked(count int) []uint64 {
 // unpackGroup is getNumber for each number of one group. A group starts at a whole byte, and so does every eighth
 // number. One load serves as many numbers as it can hold.
 func (p *packedStream) unpackGroup(groupIndex int, numbers []uint64) {
-	group := p.groups[groupIndex]
-	base, divisor, position, width, mask := group.base, p.divisor, group.start, group.width, uint64(1)<<group.width-1
+	group := &p.groups[groupIndex]
+	doneCount := p.unpackWithVectors(group, numbers)
+	if numbers = numbers[doneCount:]; len(numbers) == 0 {
+		return
+	}
+	base, divisor, position, width, mask := group.base, p.divisor, group.start+uint32(doneCount)*group.width, group.width, uint64(1)<<group.width-1
 	switch {
 	case width <= 8:
 		for ; len(numbers) >= 8; numbers, position = numbers[8:], position+8*width {

@@ -36,7 +36,7 @@ func (c *Column) FindCandidates(search Search, visit func(entryIndex uint32, isM
 	visitUnproven := func(entryIndex uint32) { visit(entryIndex, false) }
 	switch {
 	case c.representation == entriesTemplated:
-		c.templates.findCandidates(search, visit)
+		c.templates.findCandidates(search, c.EntryCount, visit)
 	case len(search.Fragment) > len(search.Literal):
 		c.findFragment(search.Fragment, visitUnproven)
 	default:

@@ -22,18 +22,16 @@ type templateTable struct {
 	summaries   []templateSummary
 	descriptors []byte
 	bases       []uint64
-	entries     []templateEntry
-	bits        bitString
+	// positions locates the fields of each entry in bits. It is empty if there is one template.
+	positions []uint32
+	bits      bitString
 }
-
-// templateEntry has the template of a string, and the position of its fields in the bits.
-type templateEntry struct{ code, position uint32 }
 
 type templateSummary struct{ firstSlot, firstBase, bitCount uint32 }
 
 func (t *templateTable) getMemorySize() int {
 	return t.column.GetMemorySize() + t.texts.GetMemorySize() + t.repeated.getMemorySize() +
-		12*cap(t.summaries) + 8*(cap(t.bases)+cap(t.entries)) + cap(t.delimiters) + cap(t.descriptors) + cap(t.bits)
+		12*cap(t.summaries) + 8*cap(t.bases) + 4*cap(t.positions) + cap(t.delimiters) + cap(t.descriptors) + cap(t.bits)
 }
 
 // read reads what appendTemplated wrote. It reports whether that is well formed, but leaves the check of each variable to
@@ -56,23 +54,25 @@ func (t *templateTable) read(d *Decoder, entryCount int) bool {
 	return true
 }
 
-// locateEntries sets t.entries, and returns the number of bits in all fields.
+// locateEntries sets t.positions, and returns the number of bits in all fields.
 func (t *templateTable) locateEntries(entryCount int) (bitCount uint64) {
-	t.entries = scratch.Resize(t.entries, entryCount)
-	var codes [groupSize]uint64
-	for start, summaries := 0, t.summaries; start < entryCount; start += groupSize {
-		entries := t.entries[start:min(entryCount, start+groupSize)]
-		if t.column.IsDictionary {
-			t.column.codes.unpackGroup(start/groupSize, codes[:len(entries)])
-		} else {
-			for index := range entries {
-				codes[index] = uint64(start + index)
-			}
-		}
-		for index := range entries {
-			code := min(uint32(codes[index%groupSize]), uint32(len(summaries)-1))
-			entries[index], bitCount = templateEntry{code, uint32(bitCount)}, bitCount+uint64(summaries[code].bitCount)
-		}
+	if t.positions = t.positions[:0]; len(t.summaries) == 1 {
+		return uint64(entryCount) * uint64(t.summaries[0].bitCount)
+	}
+	t.positions = scratch.Resize(t.positions, entryCount)
+	for start, codes := range t.column.listCodes(entryCount) {
+		bitCount = sumBitCounts(t.positions[start:], codes, t.summaries, bitCount)
+	}
+	return bitCount
+}
+
+// sumBitCounts is locateEntries for some entries. It is not inlined, so that its state stays in registers.
+//
+//go:noinline
+func sumBitCounts(positions []uint32, codes []uint64, summaries []templateSummary, bitCount uint64) uint64 {
+	positions = positions[:len(codes)]
+	for index, code := range codes {
+		positions[index], bitCount = uint32(bitCount), bitCount+uint64(getClamped(summaries, code).bitCount)
 	}
 	return bitCount
 }
@@ -162,9 +162,12 @@ func (t *templateTable) appendEntry(dst []byte, entryIndex uint32) []byte {
 // putEntry writes the string at entryIndex and returns its length, or -1 if output is too short. Unless words is nil,
 // it is at least as long as output, and receives the string's numbers, each followed by a zero.
 //
-// It is the inner loop of every page. It makes no call, so that its state stays in registers.
+// Every page runs it. Its loop makes no call, so that its state stays in registers.
 func (t *templateTable) putEntry(output, words []byte, entryIndex uint32) (length, wordsLength int) {
-	code, position := t.entries[entryIndex].code, t.entries[entryIndex].position
+	code, position := uint32(0), entryIndex*t.summaries[0].bitCount
+	if len(t.positions) > 0 {
+		code, position = t.column.GetEntryIndex(entryIndex), t.positions[entryIndex]
+	}
 	templates, start := t.column.data[:cap(t.column.data)], t.column.offsets[code]
 	for slot, baseIndex := t.summaries[code].firstSlot, t.summaries[code].firstBase; ; slot++ {
 		end := t.delimiters.findMark(start)
@@ -236,7 +239,7 @@ func (c *Column) Expand(pacer *pacing.Pacer) bool {
 	if !t.hasValidVariables() {
 		return false
 	}
-	c.words = append(append(c.words[:0], t.column.data...), t.texts.data...)
+	c.startWords(t.column.data, t.texts.data)
 	c.representation, c.terminatorSize, c.data, c.offsets = entriesTerminated, 1, c.data[:0], scratch.Resize(c.offsets, c.EntryCount+1)
 	for entryIndex := uint32(0); entryIndex < uint32(c.EntryCount); {
 		output := c.data[len(c.data):cap(c.data)]

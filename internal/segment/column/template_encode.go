@@ -58,14 +58,15 @@ func (e *Encoder) appendTemplated(dst []byte, c *Column) []byte {
 	t.replaceRepeatedNumbers()
 	t.packVariables()
 	e.Pacer.AddWork(8 * len(t.variables))
-	c.words = append(append(append(c.words[:0], t.column.data...), t.texts.data...), t.digits...)
+	c.startWords(t.column.data, t.texts.data)
+	c.words = append(c.words, t.digits...)
 
 	dst = binary.AppendUvarint(e.appendPrepared(dst, &t.column), uint64(t.texts.EntryCount))
-	dst = binary.AppendUvarint(e.AppendBytes(dst, t.texts.data), uint64(len(t.repeated)))
+	dst = binary.AppendUvarint(e.appendDictionaryBytes(dst, t.texts.data, c.EntryCount), uint64(len(t.repeated)))
 	if len(t.repeated) > 0 {
 		dst = e.appendPacked(dst, &t.repeatedStream, t.repeated)
 	}
-	dst = row.AppendBytes(binary.AppendUvarint(dst, uint64(len(t.slots))), e.compressPlane(t.descriptors))
+	dst = row.AppendBytes(binary.AppendUvarint(dst, uint64(len(t.slots))), t.descriptors)
 	return appendBitString(append(dst, t.bases...), t.bits)
 }
 

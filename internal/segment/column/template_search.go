@@ -19,7 +19,7 @@ type templateCondition struct {
 }
 
 // findCandidates visits the entries whose template can yield every fragment of search.
-func (t *templateTable) findCandidates(search Search, visit func(entryIndex uint32, isMatch bool)) {
+func (t *templateTable) findCandidates(search Search, entryCount int, visit func(entryIndex uint32, isMatch bool)) {
 	var buffer [8]templateCondition
 	conditions := t.appendConditions(buffer[:0], search.Fragment)
 	for _, fragment := range search.OtherFragments {
@@ -49,9 +49,11 @@ func (t *templateTable) findCandidates(search Search, visit func(entryIndex uint
 	if results == nil {
 		return
 	}
-	for entryIndex, entry := range t.entries {
-		if result := results[entry.code]; result != 0 {
-			visit(uint32(entryIndex), result == isMatch)
+	for start, codes := range t.column.listCodes(entryCount) {
+		for index, code := range codes {
+			if result := *getClamped(results, code); result != 0 {
+				visit(uint32(start+index), result == isMatch)
+			}
 		}
 	}
 }

@@ -110,7 +110,7 @@ func TestRepetitiveTextIsNoLargerThanWithZstd(t *testing.T) {
 		}
 	}
 	size := len(checkStrings(t, encoder, new(Column), values))
-	if limit := 8 + len(encoder.AppendBytes(nil, []byte(strings.Join(values, "\x00")))); size > limit {
+	if limit := 8 + len(encoder.appendByteStream(nil, []byte(strings.Join(values, "\x00")), codecZstd, 0)); size > limit {
 		t.Errorf("column takes %d bytes, expected at most %d", size, limit)
 	}
 }

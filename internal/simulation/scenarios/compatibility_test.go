@@ -104,6 +104,7 @@ func (h *harness) checkFixture(fixture fs.FS) {
 		expectPage("the snapshot", state.Rows[:state.SnapshotRowCount])(apiClient.Query(h.Context(), client.Query{Snapshot: state.Snapshot}))
 		expectPage("the tail", state.Rows[state.SnapshotRowCount:])(apiClient.ContinueTail(h.Context(), state.TailCursor, 0, time.Second))
 		expectPage("a word query", state.Rows[7:8])(apiClient.Query(h.Context(), client.Query{Query: "order7"}))
+		expectPage("a regex", state.Rows[7:8])(apiClient.Query(h.Context(), client.Query{Query: `body=~"rder7$"`}))
 	}
 	checkReads()
 	h.waitPublished(len(state.Rows))
