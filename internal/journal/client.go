@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
@@ -14,19 +16,25 @@ import (
 	"github.com/tovana/tollway/internal/rpc"
 )
 
-// fetchHedgeDelay is how long a fetch waits for one replica before it also asks the next.
-const fetchHedgeDelay = 50 * time.Millisecond
+const (
+	// fetchHedgeDelay is how long a fetch waits for one replica before it also asks the next.
+	fetchHedgeDelay = 50 * time.Millisecond
+	// Builds read every journal in full, so unlimited hedges would triple their traffic just when the network is slow.
+	readHedgesPerSecond = 1
+	maxReadHedgeBurst   = 4
+)
 
 // Client runs the shard protocol against the replicas. It is safe for concurrent use.
 type Client struct {
 	endpoint        *rpc.Endpoint
 	catalog         Catalog
 	frontierLatency LatencyEstimate
+	readHedgeBudget *rate.Limiter
 }
 
 // NewClient returns a client that finds the addresses of nodes in currentCatalog.
 func NewClient(endpoint *rpc.Endpoint, currentCatalog Catalog) *Client {
-	return &Client{endpoint: endpoint, catalog: currentCatalog}
+	return &Client{endpoint: endpoint, catalog: currentCatalog, readHedgeBudget: rate.NewLimiter(readHedgesPerSecond, maxReadHedgeBurst)}
 }
 
 // Append returns nil once the encoded batch is committed in shard. After an error it may be committed too.
@@ -57,6 +65,7 @@ func (c *Client) Probe(ctx context.Context, shard *catalog.Shard) error {
 // from any replica that has it intact. It fails with Missing if none has. batch is valid only during visit.
 func (c *Client) ReadShard(ctx context.Context, shard *catalog.Shard, from, to uint32, visit func(offset uint32, batch []byte) error) error {
 	replicas := c.newFetcher(bulkFetchMethod, shard, 0)
+	replicas.hedgeBudget = c.readHedgeBudget
 	for from < to {
 		records, err := replicas.fetchRecords(ctx, from, to)
 		if err != nil {
@@ -117,6 +126,8 @@ type fetcher struct {
 	method fetchMethod
 	shard  row.ShardID
 	nodes  []row.NodeID // in order of preference
+	// hedgeBudget is nil if hedges are unlimited.
+	hedgeBudget *rate.Limiter
 }
 
 // newFetcher prefers the local node, then nodes that are up, and followers to the sequencer.
@@ -134,7 +145,7 @@ func (c *Client) newFetcher(method fetchMethod, shard *catalog.Shard, excluded r
 	nodes := slices.DeleteFunc(listMembers(generation, shard), func(id row.NodeID) bool { return id == excluded })
 	slices.Reverse(nodes)
 	slices.SortStableFunc(nodes, func(a, b row.NodeID) int { return getRank(a) - getRank(b) })
-	return &fetcher{c, method, shard.ID, nodes}
+	return &fetcher{c, method, shard.ID, nodes, nil}
 }
 
 // fetchRecords returns a nonempty prefix of the records [from, to), which the caller verifies and owns. It fails with Missing
@@ -147,8 +158,10 @@ func (f *fetcher) fetchRecords(ctx context.Context, from, to uint32) ([]byte, er
 	for startedCount := 0; len(errs) < len(f.nodes); {
 		var hedge <-chan time.Time
 		if startedCount < len(f.nodes) {
-			startCall(callCtx, f.client, f.method, f.nodes[startedCount], &fetchRequest{f.shard, from, to}, replies)
-			startedCount, hedge = startedCount+1, time.After(fetchHedgeDelay)
+			if hedge = time.After(fetchHedgeDelay); startedCount == len(errs) || f.hedgeBudget == nil || f.hedgeBudget.Allow() {
+				startCall(callCtx, f.client, f.method, f.nodes[startedCount], &fetchRequest{f.shard, from, to}, replies)
+				startedCount++
+			}
 		}
 		select {
 		case <-hedge:

@@ -96,6 +96,11 @@ func (r *replica) repairForRead(ctx context.Context, shard *catalog.Shard, lengt
 		}
 		return r.refusal
 	}
+	// Every query of a lagging follower asks for the same records. Each fetches only what the earlier ones have left.
+	if err := r.readRepairLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.readRepairLock.Release(1)
 	peers := r.store.client.newFetcher(queryFetchMethod, shard, r.store.Self.Node)
 	for {
 		r.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
@@ -33,6 +35,8 @@ type replica struct {
 	synced      atomic.Pointer[storedRecords]
 	firstDamage atomic.Uint32 // records from this offset on may be unreadable
 
+	readRepairLock *semaphore.Weighted
+
 	evidence evidence // immutable after recovery
 	// The goroutine that flushes the log owns these.
 	hasFailedWrite, isListed bool
@@ -48,7 +52,7 @@ type replica struct {
 }
 
 func newReplica(store *Store, id row.ShardID, isTrusted bool) *replica {
-	r := &replica{store: store, id: id, isTrusted: isTrusted}
+	r := &replica{store: store, id: id, isTrusted: isTrusted, readRepairLock: semaphore.NewWeighted(1)}
 	r.synced.Store(new(storedRecords))
 	r.firstDamage.Store(noDamage)
 	if !isTrusted {
