@@ -20,8 +20,31 @@ func TestShardOrder(t *testing.T) {
 		for shard := range f.newWriter(catalog.Replica{Node: 4}).listShards(f.Current(), 0) {
 			actual = append(actual, shard)
 		}
-		if expected := []*catalog.Shard{last[1], last[3], last[2], last[0], single[0], f.hedge}; !slices.Equal(actual, expected) {
+		if expected := []*catalog.Shard{last[1], last[2], last[0], last[3], single[0], f.hedge}; !slices.Equal(actual, expected) {
 			f.Errorf("order is %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestWritersOfOnePrimaryHedgeToAllOtherShards(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		const primaryCount = 4
+		shards := f.OpenJournal(0, slices.Repeat([][]row.NodeID{{1, 2, 3}}, primaryCount+1)...)
+		choices := map[[2]int]bool{}
+		for node := range row.NodeID(primaryCount * primaryCount) {
+			var order []int
+			for shard, isInLastJournal := range f.newWriter(catalog.Replica{Node: node + 1}).listShards(f.Current(), 0) {
+				if isInLastJournal {
+					order = append(order, slices.Index(shards, shard))
+				}
+			}
+			if order[0] == primaryCount || !slices.Equal(slices.Sorted(slices.Values(order)), []int{0, 1, 2, 3, 4}) {
+				f.Fatalf("order of node %d is %v, expected a primary and then each other shard once", node+1, order)
+			}
+			choices[[2]int(order)] = true
+		}
+		if len(choices) != primaryCount*primaryCount {
+			f.Errorf("first and second choices are %v, expected another pair for each writer", choices)
 		}
 	})
 }

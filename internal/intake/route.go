@@ -19,8 +19,9 @@ const (
 	maxHedgeBurst = 64
 )
 
-// listShards iterates over a group's unsealed shards in order of preference: this writer's primary, the hedge shard,
-// the other primaries, and then the same for older journals. It also yields whether the shard is in the last journal.
+// listShards iterates over a group's unsealed shards in order of preference: this writer's primary, the journal's other
+// shards, and then the same for older journals. The writers of a primary differ in their second choice, so that its load
+// does not overload one other shard. It also yields whether the shard is in the last journal.
 func (w *Writer) listShards(generation *catalog.Generation, group row.GroupID) iter.Seq2[*catalog.Shard, bool] {
 	return func(yield func(*catalog.Shard, bool) bool) {
 		if int(group) >= len(generation.Groups) {
@@ -28,11 +29,14 @@ func (w *Writer) listShards(generation *catalog.Generation, group row.GroupID) i
 		}
 		journals := generation.Groups[group].Journals
 		for journalIndex, journal := range slices.Backward(journals) {
-			primaryCount := max(len(journal.Shards)-1, 1)
+			writerID, primaryCount := int(w.Self.Node), max(len(journal.Shards)-1, 1)
 			for rank := range journal.Shards {
-				index := (int(w.Self.Node) + max(rank-1, 0)) % primaryCount
-				if rank == 1 {
-					index = primaryCount
+				index := writerID % primaryCount
+				if rank > 0 {
+					// The hedge shard replaces the writer's own primary among the alternatives.
+					if index = (writerID + writerID/primaryCount + rank - 1) % primaryCount; index == writerID%primaryCount {
+						index = primaryCount
+					}
 				}
 				if shard := journal.Shards[index]; shard.Seal == nil && !yield(shard, journalIndex == len(journals)-1) {
 					return
