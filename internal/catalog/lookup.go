@@ -26,6 +26,11 @@ func (g *Generation) IsLarge() bool { return len(g.Nodes) >= LargeNodeCount }
 // so that the nodes of one stripe hold every part.
 func (g *Generation) GetStripe(id row.NodeID) int { return int(id) % g.Settings.ReplicaCount }
 
+// GetPartReader returns the member of a copyset that serves its queries in a large cluster: that of the lowest stripe.
+func (g *Generation) GetPartReader(nodes []row.NodeID) row.NodeID {
+	return slices.MinFunc(nodes, func(a, b row.NodeID) int { return cmp.Compare(g.GetStripe(a), g.GetStripe(b)) })
+}
+
 // FindNode returns the node's index in Nodes.
 func (g *Generation) FindNode(id row.NodeID) (index int, ok bool) {
 	return slices.BinarySearchFunc(g.Nodes, id, func(node *Node, id row.NodeID) int { return cmp.Compare(node.ID, id) })

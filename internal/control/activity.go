@@ -58,6 +58,14 @@ func (s *scheduler) sampleActivity(ctx context.Context) {
 	}
 }
 
+// getActivity returns the latest sample of a group, or the zero value before the first.
+func (s *scheduler) getActivity(group row.GroupID) activity {
+	if s.sampled == nil {
+		return activity{}
+	}
+	return (*s.sampled)[group]
+}
+
 func (a *activity) addSample(active *catalog.Journal, hasRows bool, rowRate float64, now int64) {
 	if a.window != active.Window || a.firstRowTime == 0 {
 		a.window, a.firstRowTime = active.Window, active.OpenTime

@@ -13,6 +13,7 @@ import (
 type heartbeatTable struct {
 	mutex   sync.Mutex
 	entries heartbeatView
+	commits CommitCounts
 }
 
 type heartbeatView map[string]*heartbeatEntry
@@ -37,6 +38,16 @@ func (t *heartbeatTable) record(message *heartbeat, lastShard row.ShardID) {
 		entry.lastFailedShard = previous.lastFailedShard
 	}
 	t.entries[message.PeerAddress] = entry
+	t.commits.Total += message.Health.Commits.Total
+	t.commits.Slow += message.Health.Commits.Slow
+}
+
+// takeCommitCounts returns the sum over the heartbeats since the previous call.
+func (t *heartbeatTable) takeCommitCounts() (counts CommitCounts) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	counts, t.commits = t.commits, CommitCounts{}
+	return counts
 }
 
 func (t *heartbeatTable) getView() heartbeatView {

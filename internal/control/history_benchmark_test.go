@@ -110,7 +110,8 @@ func benchmarkPlanners(b *testing.B, fleet *catalogtest.Fleet) {
 		{"reclaim", &published, (*scheduler).planReclaim},
 	} {
 		b.Run(planner.name, func(b *testing.B) {
-			s := &scheduler{member: member, generation: planner.generation}
+			s := newScheduler(member)
+			s.generation = planner.generation
 			for b.Loop() {
 				s.heartbeats = member.heartbeats.getView()
 				s.previouslyObserved, s.observed = s.observed, make(map[any]time.Time, len(s.observed))

@@ -48,6 +48,10 @@ type Health struct {
 	CopysetBytes map[catalog.CopysetID]int64 `cbor:",omitempty"`
 	// RowRates holds the rows per second that clients have offered to each group since the last heartbeat.
 	RowRates map[row.GroupID]float32 `cbor:",omitempty"`
+	// Commits counts the batches since the last heartbeat.
+	Commits CommitCounts `cbor:",omitzero"`
+	// CPUUtilization is the share of the cores of the node's machine that all its processes have recently used.
+	CPUUtilization float32 `cbor:",omitempty"`
 }
 
 type heartbeat struct {
@@ -66,6 +70,8 @@ type heartbeatReply struct {
 	Generation uint64
 	Leader     string
 	Voters     []string
+	// ThrottledShare is the share of new queries that the node throttles.
+	ThrottledShare float64 `cbor:",omitempty"`
 }
 
 // Report is the part of the cluster's state that lives only in the leader's memory.

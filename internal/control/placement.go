@@ -2,11 +2,19 @@ package control
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
+)
+
+const (
+	// copysetsPerNode bounds the copysets that builds create for one node, and so the size of the copyset table.
+	copysetsPerNode = 6
+	// sameStripeCost exceeds the load of any node.
+	sameStripeCost = 1e9
 )
 
 // penalty ranks how unfit a node is for new data. A placement's penalty is the sum over its nodes.
@@ -77,28 +85,52 @@ func (s *scheduler) chooseNode(chosen []row.NodeID, getCost func(row.NodeID) flo
 	return best.id
 }
 
-// completePlacement appends nodes to chosen until it has one for each replica, or no node is left.
-func (s *scheduler) completePlacement(chosen []row.NodeID, getCost func(row.NodeID) float64) []row.NodeID {
-	for len(chosen) < min(s.generation.Settings.ReplicaCount, len(s.generation.Nodes)) {
-		chosen = append(chosen, s.chooseNode(chosen, getCost))
-	}
-	return chosen
+// isComplete reports whether chosen has a node for each replica, or no node is left.
+func (s *scheduler) isComplete(chosen []row.NodeID) bool {
+	return len(chosen) >= min(s.generation.Settings.ReplicaCount, len(s.generation.Nodes))
 }
 
-// completeCopyset is completePlacement with random nodes. A large cluster prefers those of a stripe that chosen lacks.
-func (s *scheduler) completeCopyset(chosen []row.NodeID) []row.NodeID {
-	generation := s.generation
-	for len(chosen) < min(generation.Settings.ReplicaCount, len(generation.Nodes)) {
+// completeCopyset appends the missing nodes to chosen. A large cluster prefers those of a stripe that chosen lacks.
+func (s *scheduler) completeCopyset(chosen []row.NodeID, getCost func(row.NodeID) float64) []row.NodeID {
+	for generation := s.generation; !s.isComplete(chosen); {
 		chosen = append(chosen, s.chooseNode(chosen, func(id row.NodeID) float64 {
 			hasSameStripe := func(other row.NodeID) bool { return generation.GetStripe(other) == generation.GetStripe(id) }
 			if generation.IsLarge() && slices.ContainsFunc(chosen, hasSameStripe) {
-				return 1 + rand.Float64()
+				return sameStripeCost + getCost(id)
 			}
-			return rand.Float64()
+			return getCost(id)
 		}))
 	}
 	return chosen
 }
+
+// chooseCopyset returns a copyset that contains member: a new one or, once member has copysetsPerNode, the cheapest.
+func (s *scheduler) chooseCopyset(member row.NodeID, getCost func(row.NodeID) float64) []row.NodeID {
+	var cheapest []row.NodeID
+	count, leastCost := 0, math.Inf(1)
+	for _, copyset := range s.generation.Copysets {
+		if slices.Contains(copyset.Nodes, member) && s.isFitCopyset(copyset.Nodes) {
+			cost := 0.0
+			for _, id := range copyset.Nodes {
+				cost += getCost(id)
+			}
+			if count++; cost < leastCost {
+				cheapest, leastCost = copyset.Nodes, cost
+			}
+		}
+	}
+	if count < copysetsPerNode {
+		return s.completeCopyset([]row.NodeID{member}, getCost)
+	}
+	return cheapest
+}
+
+// isFitCopyset reports whether nodes are all healthy and unreserved.
+func (s *scheduler) isFitCopyset(nodes []row.NodeID) bool {
+	return s.areHealthy(nodes) && !slices.ContainsFunc(nodes, s.isReserved)
+}
+
+func getRandomCost(row.NodeID) float64 { return rand.Float64() }
 
 // isReserved reports whether the node gets shards, builds and copies only if no other node is as fit.
 func (s *scheduler) isReserved(id row.NodeID) bool { return slices.Contains(s.reserved, id) }

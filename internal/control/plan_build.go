@@ -12,8 +12,8 @@ import (
 const (
 	// buildTimeout ends a build whose node sends heartbeats but makes no progress.
 	buildTimeout = 10 * time.Minute
-	// copysetsPerNode bounds the copysets that builds create for one node, and so the size of the copyset table.
-	copysetsPerNode = 6
+	// maxSlicesPerMember is the number of slices at which the members of an active copyset leave further ones to other nodes.
+	maxSlicesPerMember = 2
 	// sliceSize is the decoded size of the share of a journal that one node builds, unless the seal interval is so
 	// short that a build would not keep up: sliceBytesPerSecond bounds it too.
 	sliceSize           = 256 << 20
@@ -81,7 +81,7 @@ func (p *buildPlanner) planBuild(start catalog.StartBuild, sliceCount int) {
 		return
 	}
 	for range min(sliceCount, len(p.generation.Nodes)) {
-		placement := p.placeSlice()
+		placement := p.placeSlice(start.Group)
 		if placement.RequiredCopies < p.generation.Settings.GetQuorum() {
 			return
 		}
@@ -91,20 +91,22 @@ func (p *buildPlanner) planBuild(start catalog.StartBuild, sliceCount int) {
 	p.edits = append(p.edits, catalog.Edit{StartBuild: &start})
 }
 
-// placeSlice chooses the least busy node and a copyset that contains it.
-func (p *buildPlanner) placeSlice() catalog.SlicePlacement {
-	builder := p.chooseNode(nil, func(id row.NodeID) float64 { return float64(p.sliceCounts[id]) + rand.Float64() })
-	var existing [][]row.NodeID
-	for _, copyset := range p.generation.Copysets {
-		if slices.Contains(copyset.Nodes, builder) && p.areHealthy(copyset.Nodes) && !slices.ContainsFunc(copyset.Nodes, p.isReserved) {
-			existing = append(existing, copyset.Nodes)
-		}
-	}
+// placeSlice chooses the least busy node and a copyset that contains it. A large cluster takes the group's next active
+// copyset, and prefers its members as builders.
+func (p *buildPlanner) placeSlice(group row.GroupID) catalog.SlicePlacement {
 	var nodes []row.NodeID
-	if len(existing) >= copysetsPerNode {
-		nodes = existing[rand.IntN(len(existing))]
-	} else {
-		nodes = p.completeCopyset([]row.NodeID{builder})
+	if p.generation.IsLarge() {
+		nodes = p.takeActiveCopyset(group)
+	}
+	builder := p.chooseNode(nil, func(id row.NodeID) float64 {
+		cost := float64(p.sliceCounts[id]) + rand.Float64()
+		if nodes != nil && (!slices.Contains(nodes, id) || id == p.generation.GetPartReader(nodes)) {
+			cost += maxSlicesPerMember
+		}
+		return cost
+	})
+	if nodes == nil {
+		nodes = p.chooseCopyset(builder, getRandomCost)
 	}
 	return catalog.SlicePlacement{
 		Builder: catalog.Replica{Node: builder, Incarnation: p.generation.GetNode(builder).Incarnation},

@@ -93,7 +93,7 @@ func (s *scheduler) planRepairs() (edits []catalog.Edit) {
 		if slices.ContainsFunc(copyset.Nodes, isReplaced) {
 			kept := slices.DeleteFunc(slices.Clone(copyset.Nodes), isReplaced)
 			keptCount := len(kept)
-			if nodes := s.completeCopyset(kept); len(nodes) == len(copyset.Nodes) && s.areHealthy(nodes[keptCount:]) {
+			if nodes := s.completeCopyset(kept, getRandomCost); len(nodes) == len(copyset.Nodes) && s.areHealthy(nodes[keptCount:]) {
 				edits = append(edits, catalog.Edit{ChangeCopyset: &catalog.ChangeCopyset{ID: id, Nodes: nodes}})
 			}
 		} else if len(copyset.Leaving) > 0 && s.isRestored(copyset) {

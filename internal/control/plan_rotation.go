@@ -19,7 +19,9 @@ const (
 	// burstFactor is the multiple of shardRowRate at which a group gets more shards before its window ends.
 	burstFactor = 1.5
 	// keptPlacementDiscount makes a shard stay on its nodes unless others have clearly less load.
-	keptPlacementDiscount = 0.7
+	// In a large cluster, costs are mostly means over many nodes, which differ less.
+	keptPlacementDiscount      = 0.7
+	largeKeptPlacementDiscount = 0.9
 	// fenceDelay is the time that writers get to move to the next window before the previous one is fenced.
 	fenceDelay  = 400 * time.Millisecond
 	sealTimeout = 30 * time.Second
@@ -41,29 +43,18 @@ func (s *scheduler) planRotations() (edits []catalog.Edit) {
 	if isForming || len(generation.Nodes) < generation.Settings.ReplicaCount {
 		return nil
 	}
-	activities := make([]activity, len(generation.Groups))
-	if sampled := s.activities.Load(); sampled != nil {
-		activities = *sampled
-	}
-	getLoads := sync.OnceValue(func() *shardLoads {
-		loads := newShardLoads(generation)
-		for index, group := range generation.Groups {
-			loads.add(getPlacements(group), activities[index].rowRate, 1)
-		}
-		return loads
-	})
+	getLoads := sync.OnceValue(s.sumLoads)
 	for index, group := range generation.Groups {
 		id, previous := row.GroupID(index), getPlacements(group)
-		isDue, currentPenalty := true, healthy
+		intake, isDue, currentPenalty := s.getActivity(id), true, healthy
 		if previous != nil {
 			active := group.GetActiveJournal()
-			isDue, currentPenalty = s.isRotationDue(id, active, activities[index], now), s.getJournalPenalty(active)
+			isDue, currentPenalty = s.isRotationDue(id, active, intake, now), s.getJournalPenalty(active)
 		}
 		if !isDue && currentPenalty == healthy {
 			continue
 		}
-		getLoads().add(previous, activities[index].rowRate, -1)
-		placements, newPenalty := s.placeShards(activities[index].rowRate, previous, getLoads())
+		placements, newPenalty := s.placeShards(intake.rowRate, previous, getLoads())
 		if (isDue || newPenalty < currentPenalty) && s.countUsable(placements[0]) >= generation.Settings.GetQuorum() {
 			edits = append(edits, catalog.Edit{OpenWindow: &catalog.OpenWindow{Group: id, Window: group.NextWindow, Time: now, Placements: placements}})
 		}
@@ -120,13 +111,23 @@ func sumPenalties[T any](replicas []T, getPenalty func(T) penalty) penalty {
 
 // placeShards chooses the nodes of a window's primary shards and of its hedge shard, each with its own sequencer,
 // adds them to loads, and returns the penalty of the worst.
-func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads *shardLoads) (placements [][]row.NodeID, worst penalty) {
+func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads *nodeLoads) (placements [][]row.NodeID, worst penalty) {
 	shardCount := s.getShardCount(rowRate)
 	var sequencers []row.NodeID
+	discount := keptPlacementDiscount
+	if s.generation.IsLarge() {
+		discount = largeKeptPlacementDiscount
+	}
+	for index := shardCount; index < len(previous); index++ {
+		loads.addShard(previous[index], index, len(previous), rowRate, -1)
+	}
 	for index := range shardCount {
+		if index < len(previous) {
+			loads.addShard(previous[index], index, len(previous), rowRate, -1)
+		}
 		getCost := func(id row.NodeID) float64 {
 			if index < len(previous) && slices.Contains(previous[index], id) {
-				return loads.getCost(id) * keptPlacementDiscount
+				return loads.getCost(id) * discount
 			}
 			return loads.getCost(id)
 		}
@@ -134,7 +135,10 @@ func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads 
 		if index > 0 && (sequencer == 0 || s.getPenalty(s.generation.GetNode(sequencer)) == unusable) {
 			break
 		}
-		nodes := s.completePlacement([]row.NodeID{sequencer}, getCost)
+		nodes := []row.NodeID{sequencer}
+		for !s.isComplete(nodes) {
+			nodes = append(nodes, s.chooseNode(nodes, getCost))
+		}
 		// The first follower serves the queries, of the previous journal too, so two followers take turns.
 		if last := len(nodes) - 1; last > 1 && loads.reads[nodes[last]] < loads.reads[nodes[1]] && s.areHealthy(nodes[last:]) {
 			nodes[1], nodes[last] = nodes[last], nodes[1]

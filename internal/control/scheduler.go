@@ -23,13 +23,17 @@ type scheduler struct {
 	member    *Member
 	startedAt time.Time
 	// observed holds when each condition that planning asked about was first observed to hold.
-	observed, previouslyObserved map[any]time.Time
-	activities                   atomic.Pointer[[]activity]
-	floorRaisedAt, rebalancedAt  time.Time
+	observed, previouslyObserved                          map[any]time.Time
+	activities                                            atomic.Pointer[[]activity]
+	floorRaisedAt, rebalancedAt, correctedAt, throttledAt time.Time
 	// recoveredAt holds when each recently suspected node was heard again, without a restart.
 	recoveredAt map[row.NodeID]time.Time
 	// majoritySilentAt is when most nodes of a large cluster were last overdue at once.
 	majoritySilentAt time.Time
+	activeCopysets   map[row.GroupID][]activeCopyset
+	// corrections holds the load, in rows per second, that measurements add to each node.
+	corrections    map[row.NodeID]float64
+	throttledShare float64
 	// sealing holds the IDs of the shards with a running seal.
 	sealing    sync.Map
 	goroutines sync.WaitGroup
@@ -38,6 +42,14 @@ type scheduler struct {
 	generation *catalog.Generation
 	heartbeats heartbeatView
 	reserved   []row.NodeID
+	sampled    *[]activity
+}
+
+func newScheduler(member *Member) *scheduler {
+	return &scheduler{
+		member: member, startedAt: time.Now(), floorRaisedAt: time.Now(), throttledShare: member.GetThrottledShare(),
+		recoveredAt: map[row.NodeID]time.Time{}, activeCopysets: map[row.GroupID][]activeCopyset{}, corrections: map[row.NodeID]float64{},
+	}
 }
 
 func (m *Member) scheduleWhileLeader(ctx context.Context) {
@@ -45,7 +57,7 @@ func (m *Member) scheduleWhileLeader(ctx context.Context) {
 		status, interval := m.voter.GetStatus(), schedulerInterval
 		if status.IsLeader {
 			m.config.Logger.Info("leading the catalog", "term", status.Term)
-			(&scheduler{member: m, startedAt: time.Now(), floorRaisedAt: time.Now(), recoveredAt: map[row.NodeID]time.Time{}}).run(ctx, status.Term)
+			newScheduler(m).run(ctx, status.Term)
 		} else if !status.IsVoter && !slices.Contains(m.config.Seeds, m.config.Endpoint.Address()) {
 			interval = time.Second
 		}
@@ -66,7 +78,7 @@ func (s *scheduler) run(ctx context.Context, term uint64) {
 			return
 		}
 		s.generation, s.heartbeats = s.member.Current(), s.member.heartbeats.getView()
-		s.reserved = listReserved(s.generation, status.Voters)
+		s.reserved, s.sampled = listReserved(s.generation, status.Voters), s.activities.Load()
 		s.previouslyObserved, s.observed = s.observed, make(map[any]time.Time, len(s.observed))
 		if edits := s.planRound(ctx); len(edits) > 0 {
 			s.commit(ctx, edits...)
@@ -87,6 +99,8 @@ func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
 		return s.planInitialization()
 	}
 	s.startSeals(ctx)
+	s.updateCorrections()
+	s.updateThrottledShare()
 	return slices.Concat(
 		s.planNodeStates(), s.planRotations(), s.planRebalance(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim(),
 	)

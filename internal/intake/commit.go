@@ -73,6 +73,7 @@ func (w *Writer) commitBatch(ctx context.Context, batch groupBatch) error {
 	w.hedgeBudget.addCredit(1)
 
 	now := time.Now()
+	defer w.countCommit(now, c.getTransferTime())
 	shard, _ := c.selectShard(w.Catalog.Current(), now, false)
 	if shard == nil {
 		c.hedgeTimer.Stop()

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// slowLatency is the typical latency of a commit above which the promised p99 of 50 ms is out of reach.
-	slowLatency = 30 * time.Millisecond
+	// slowLatency is the typical latency of a commit above which a p99 of promisedLatency is out of reach.
+	promisedLatency = 50 * time.Millisecond
+	slowLatency     = 30 * time.Millisecond
 	// Commits queue for the network or the disks if they typically take over congestedLatency, and over congestionFactor
 	// times as long as the fastest one. That is forgotten after one to two floorPeriods.
 	congestedLatency = 100 * time.Millisecond
@@ -33,6 +34,18 @@ func (w *Writer) IsSlow() bool {
 func (w *Writer) IsCongested() bool {
 	_, isCongested := w.latency.classifyLoad()
 	return isCongested
+}
+
+// TakeCommitCounts returns the number of batches whose commit has ended since the previous call, and of those that took
+// over promisedLatency.
+func (w *Writer) TakeCommitCounts() (total, slow int64) {
+	return w.commitCount.Swap(0), w.slowCommitCount.Swap(0)
+}
+
+func (w *Writer) countCommit(startTime time.Time, transferTime time.Duration) {
+	if w.commitCount.Add(1); time.Since(startTime)-transferTime > promisedLatency {
+		w.slowCommitCount.Add(1)
+	}
 }
 
 // latencyMonitor follows the latency of a writer's attempts to commit.

@@ -57,6 +57,8 @@ type Writer struct {
 	requests      sync.Pool // of *row.Request
 	commits       sync.Pool // of *commit
 
+	commitCount, slowCommitCount atomic.Int64
+
 	appendSeconds                                            prometheus.Histogram
 	acceptedRows, rejectedRows, hedges, retries, failedCount prometheus.Counter
 }

@@ -63,6 +63,8 @@ type Environment struct {
 	CoreCount int
 	// CheckSaturation, unless nil, reports whether the machine, with all its processes, has no idle core.
 	CheckSaturation func() bool
+	// GetUtilization, unless nil, returns the share of the machine's cores that was recently busy.
+	GetUtilization func() float64
 	// MarkBusy, unless nil, is called while scans and builds compute for long.
 	MarkBusy func()
 }

@@ -8,39 +8,45 @@ import (
 )
 
 const (
-	cpuSampleInterval = 500 * time.Millisecond
-	// maxSaturatedIdleShare is the share of idle time below which a machine is saturated.
-	maxSaturatedIdleShare = 0.1
+	// Admission needs a prompt sample, and placement a steady one that costs an idle node little.
+	admissionSampleInterval = 500 * time.Millisecond
+	placementSampleInterval = 2 * time.Second
+	// saturatedUtilization is the utilization above which a machine has no idle core.
+	saturatedUtilization = 0.9
 )
 
 // cpuMonitor samples the machine's CPU times on demand.
 type cpuMonitor struct {
 	// procDirectory is the mount point of the proc file system.
-	procDirectory string
+	procDirectory  string
+	sampleInterval time.Duration
 
-	mutex       sync.Mutex
-	sampledAt   time.Time
-	idle, total float64
-	isSaturated bool
+	mutex                    sync.Mutex
+	sampledAt                time.Time
+	idle, total, utilization float64
 }
 
-// checkSaturation reports whether the machine's cores were nearly all busy between the last two samples. It is always
-// false on a system without /proc.
-func (m *cpuMonitor) checkSaturation() bool {
+func (m *cpuMonitor) checkSaturation() bool { return m.getUtilization() > saturatedUtilization }
+
+// getUtilization returns the share of the machine's cores that was busy between the last two samples. It is always
+// 0 on a system without /proc.
+func (m *cpuMonitor) getUtilization() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if time.Since(m.sampledAt) < cpuSampleInterval {
-		return m.isSaturated
+	if time.Since(m.sampledAt) < m.sampleInterval {
+		return m.utilization
 	}
 	proc, err := procfs.NewFS(m.procDirectory)
 	if err != nil {
-		return false
+		return 0
 	}
 	stat, err := proc.Stat()
 	cpu := stat.CPUTotal
 	idle := cpu.Idle + cpu.Iowait
 	total := idle + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	m.isSaturated = err == nil && idle-m.idle < maxSaturatedIdleShare*(total-m.total)
+	if m.utilization = 0; err == nil && total > m.total {
+		m.utilization = 1 - (idle-m.idle)/(total-m.total)
+	}
 	m.sampledAt, m.idle, m.total = time.Now(), idle, total
-	return m.isSaturated
+	return m.utilization
 }

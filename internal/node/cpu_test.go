@@ -10,7 +10,7 @@ import (
 
 func TestSaturationFollowsTheLastTwoSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		monitor := cpuMonitor{procDirectory: t.TempDir()}
+		monitor := cpuMonitor{procDirectory: t.TempDir(), sampleInterval: admissionSampleInterval}
 		// The ticks are cumulative: user, nice, system, idle, iowait, irq, softirq and steal.
 		for _, step := range []struct {
 			name, ticks string
@@ -18,12 +18,12 @@ func TestSaturationFollowsTheLastTwoSamples(t *testing.T) {
 			expected    bool
 		}{
 			{"idle since boot", "0 0 0 10000 0 0 0 0", 0, false},
-			{"9% idle", "91 0 0 10009 0 0 0 0", cpuSampleInterval, true},
-			{"within the sample interval", "91 0 0 10020 0 0 0 0", cpuSampleInterval - 1, true},
+			{"9% idle", "91 0 0 10009 0 0 0 0", admissionSampleInterval, true},
+			{"within the sample interval", "91 0 0 10020 0 0 0 0", admissionSampleInterval - 1, true},
 			{"11% idle", "180 0 0 10020 0 0 0 0", 1, false},
-			{"waiting for the disk", "230 0 0 10020 50 0 0 0", cpuSampleInterval, false},
-			{"busy outside user mode", "230 19 19 10029 50 19 19 19", cpuSampleInterval, true},
-			{"malformed file", "none", cpuSampleInterval, false},
+			{"waiting for the disk", "230 0 0 10020 50 0 0 0", admissionSampleInterval, false},
+			{"busy outside user mode", "230 19 19 10029 50 19 19 19", admissionSampleInterval, true},
+			{"malformed file", "none", admissionSampleInterval, false},
 		} {
 			if err := os.WriteFile(filepath.Join(monitor.procDirectory, "stat"), []byte("cpu "+step.ticks+"\n"), 0o644); err != nil {
 				t.Fatal(err)

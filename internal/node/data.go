@@ -54,11 +54,16 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	writer := intake.NewWriter(intake.Config{Journal: n.journals, Catalog: n.member, Self: self, Now: n.Now, Logger: logger, Registerer: n.registry})
 	n.member.SetHealthSource(func() control.Health {
 		status := files.GetStatus()
-		return control.Health{
+		health := control.Health{
 			IsDiskFailing: files.IsDiskFailing(), IsDiskLow: status.IsDiskLow,
 			RestoredGeneration: status.RestoredGeneration, MissingCopies: status.MissingCopies,
 			CopysetBytes: status.CopysetBytes, RowRates: writer.TakeRowRates(),
 		}
+		health.Commits.Total, health.Commits.Slow = writer.TakeCommitCounts()
+		if n.GetUtilization != nil {
+			health.CPUUtilization = float32(n.GetUtilization())
+		}
+		return health
 	})
 	n.registerMetrics(files)
 

@@ -36,7 +36,8 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 	defer lock.Close()
 	network := rpc.TCP{BindHost: config.BindHost}
 	environment := Environment{FS: files, PeerNetwork: network, ClientNetwork: network, Now: time.Now, CoreCount: runtime.GOMAXPROCS(0)}
-	environment.CheckSaturation = (&cpuMonitor{procDirectory: procfs.DefaultMountPoint}).checkSaturation
+	environment.CheckSaturation = (&cpuMonitor{procDirectory: procfs.DefaultMountPoint, sampleInterval: admissionSampleInterval}).checkSaturation
+	environment.GetUtilization = (&cpuMonitor{procDirectory: procfs.DefaultMountPoint, sampleInterval: placementSampleInterval}).getUtilization
 	if config.MaxCoreCount > 0 {
 		environment.CoreCount = min(environment.CoreCount, config.MaxCoreCount)
 	}

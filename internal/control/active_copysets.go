@@ -1,0 +1,52 @@
+package control
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// In a large cluster, a group writes its parts to one copyset per primary shard, and keeps each for
+// activeCopysetIntervals seal intervals. The nodes that a query calls then follow the group's rate, and not the length of
+// the range or the size of the cluster. See journal/part-placement.md.
+const activeCopysetIntervals = 90
+
+// activeCopyset is a copyset to which a group's builds currently write.
+type activeCopyset struct {
+	nodes    []row.NodeID
+	chosenAt time.Time
+}
+
+// takeActiveCopyset returns the nodes of the group's next active copyset in round-robin order.
+func (p *buildPlanner) takeActiveCopyset(group row.GroupID) []row.NodeID {
+	active := slices.DeleteFunc(p.activeCopysets[group], func(copyset activeCopyset) bool {
+		return !p.isFitCopyset(copyset.nodes) || time.Since(copyset.chosenAt) > activeCopysetIntervals*p.generation.Settings.SealInterval
+	})
+	// One surplus copyset stays, so that a rate near a threshold does not replace one in each window.
+	count := p.getShardCount(p.getActivity(group).rowRate) - 1
+	active = active[:min(len(active), count+1)]
+	var next activeCopyset
+	if p.activeCopysets[group] = active; len(active) < count {
+		loads := p.sumLoads()
+		getCost := func(id row.NodeID) float64 { return loads.getCost(id) + rand.Float64() }
+		next = activeCopyset{p.chooseCopyset(p.chooseNode(nil, getCost), getCost), time.Now()}
+	} else {
+		next, active = active[0], active[1:]
+	}
+	p.activeCopysets[group] = append(active, next)
+	return next.nodes
+}
+
+// isActiveCopyset reports whether a group currently writes to the copyset of these nodes.
+func (s *scheduler) isActiveCopyset(nodes []row.NodeID) bool {
+	for _, active := range s.activeCopysets {
+		if slices.ContainsFunc(active, func(copyset activeCopyset) bool {
+			return !slices.ContainsFunc(nodes, func(id row.NodeID) bool { return !slices.Contains(copyset.nodes, id) })
+		}) {
+			return true
+		}
+	}
+	return false
+}

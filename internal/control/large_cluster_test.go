@@ -1,0 +1,154 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/catalog/catalogtest"
+	"github.com/tovana/tollway/internal/row"
+)
+
+const machineCount, nodesPerMachine = 12, 10
+
+// largeCluster is a scheduler whose groups have the given rates, and whose nodes are on machineCount machines.
+type largeCluster struct {
+	*testing.T
+	*scheduler
+}
+
+func newLargeCluster(t *testing.T, rowRates ...float64) largeCluster {
+	t.Helper()
+	s := newScheduler(&Member{config: Config{Now: time.Now, Logger: slog.New(slog.DiscardHandler)}})
+	s.generation, s.sampled = catalogtest.NewFleet(machineCount*nodesPerMachine, 0).Generation, new([]activity)
+	s.generation.Groups, s.generation.Copysets = nil, nil
+	for _, rowRate := range rowRates {
+		s.generation.Groups, *s.sampled = append(s.generation.Groups, &catalog.Group{}), append(*s.sampled, activity{rowRate: rowRate})
+	}
+	for _, node := range s.generation.Nodes {
+		node.FailureDomain = fmt.Sprint("machine-", node.ID%machineCount)
+		node.PeerAddress = fmt.Sprint(node.FailureDomain, ":", node.ID)
+	}
+	return largeCluster{t, s}
+}
+
+func (c largeCluster) recordHeartbeats(getHealth func(machine int) Health) {
+	for _, node := range c.generation.Nodes {
+		self := catalog.Replica{Node: node.ID, Incarnation: node.Incarnation}
+		c.member.heartbeats.record(&heartbeat{PeerAddress: node.PeerAddress, Self: self, Health: getHealth(int(node.ID % machineCount))}, 0)
+	}
+	c.heartbeats = c.member.heartbeats.getView()
+}
+
+// takeCopysets returns the sorted, distinct nodes of a group's next 60 slices.
+func (c largeCluster) takeCopysets(group row.GroupID) (nodes []row.NodeID) {
+	for range 60 {
+		placement := (&buildPlanner{scheduler: c.scheduler}).placeSlice(group)
+		if builder := placement.Builder.Node; !slices.Contains(placement.Nodes, builder) || builder == c.generation.GetPartReader(placement.Nodes) {
+			c.Errorf("builder of the copyset %v is %d, expected a member that serves no queries", placement.Nodes, builder)
+		}
+		nodes = append(nodes, placement.Nodes...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func TestGroupKeepsOneCopysetPerPrimaryShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster(t, 4*shardRowRate, 100)
+		busy, quiet := c.takeCopysets(0), c.takeCopysets(1)
+		if len(busy) != 12 || len(quiet) != 3 || slices.ContainsFunc(quiet, func(id row.NodeID) bool { return slices.Contains(busy, id) }) {
+			t.Fatalf("groups write to the nodes %v and %v, expected 12 and 3 others", busy, quiet)
+		}
+		lifetime := activeCopysetIntervals * c.generation.Settings.SealInterval
+		time.Sleep(lifetime)
+		if later := c.takeCopysets(0); !slices.Equal(later, busy) || !c.isActiveCopyset(quiet) {
+			t.Errorf("nodes are %v within their lifetime, expected %v", later, busy)
+		}
+		c.generation.GetNode(busy[0]).State = catalog.NodeSuspected
+		if later := c.takeCopysets(0); len(later) != 12 || slices.Contains(later, busy[0]) {
+			t.Errorf("nodes are %v, expected 12 without the suspected node %d", later, busy[0])
+		}
+		for range 20 {
+			time.Sleep(lifetime + 1)
+			quiet = append(quiet, c.takeCopysets(1)...)
+		}
+		if count := len(slices.Compact(slices.Sorted(slices.Values(quiet)))); count < 20 {
+			t.Errorf("21 consecutive copysets have %d distinct nodes, expected at least 20", count)
+		}
+	})
+}
+
+func TestShardsLeaveSlowMachinesAndThenStay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster(t, 10*shardRowRate, 8*shardRowRate, 6*shardRowRate, 4*shardRowRate, 2*shardRowRate)
+		// Machines 0 to 2 have half the speed of the others.
+		getUtilizations := func() []float64 {
+			utilizations := make([]float64, machineCount)
+			for id, load := range c.sumLoads().nodes {
+				utilizations[id%machineCount] += 0.06 * load / shardRowRate
+			}
+			for machine := range 3 {
+				utilizations[machine] *= 2
+			}
+			return utilizations
+		}
+		lateMoveCount := 0
+		for step := range 150 {
+			time.Sleep(2 * correctionInterval)
+			utilizations := getUtilizations()
+			c.recordHeartbeats(func(machine int) Health { return Health{CPUUtilization: float32(utilizations[machine])} })
+			c.updateCorrections()
+			id := row.GroupID(step % len(c.generation.Groups))
+			previous := slices.Concat(getPlacements(c.generation.Groups[id])...)
+			placements, _ := c.placeShards(c.getActivity(id).rowRate, getPlacements(c.generation.Groups[id]), c.sumLoads())
+			if step >= 100 {
+				lateMoveCount += countFunc(slices.Concat(placements...), func(node row.NodeID) bool { return !slices.Contains(previous, node) })
+			}
+			open := &catalog.OpenWindow{Group: id, Window: c.generation.Groups[id].NextWindow, Time: time.Now().UnixNano(), Placements: placements}
+			var err error
+			if c.generation, err = catalog.Apply(c.generation, catalog.Edit{OpenWindow: open}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		// Equal loads would give the slow machines 0.9, and a perfect balance gives all 0.51.
+		if utilizations := getUtilizations(); slices.Max(utilizations) > 0.65 || lateMoveCount > 10 {
+			t.Errorf("utilizations are %.2f, and the last 50 rotations moved %d replicas, expected at most 0.65 and 10", utilizations, lateMoveCount)
+		}
+	})
+}
+
+func TestQueriesAreThrottledWhileCommitsAreSlowOnASaturatedMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster(t)
+		for _, phase := range []struct {
+			name               string
+			slowCount          int64
+			utilization        float32
+			duration           time.Duration
+			minShare, maxShare float64
+		}{
+			{"busy with fast commits", 1, 0.95, time.Minute, 0, 0},
+			{"slow disks", 50, 0.5, time.Minute, 0, 0},
+			{"brief overload", 5, 0.95, sheddingInterval, 0.1, 0.2},
+			{"long overload", 5, 0.95, 10 * time.Second, 0.95, 1},
+			{"recovering", 0, 0.95, 10 * time.Second, 0.4, 0.6},
+			{"recovered", 0, 0.95, 10 * time.Second, 0, 0},
+		} {
+			for range phase.duration / sheddingInterval {
+				time.Sleep(sheddingInterval)
+				c.recordHeartbeats(func(machine int) Health {
+					return Health{Commits: CommitCounts{Total: 100, Slow: phase.slowCount}, CPUUtilization: phase.utilization / float32(1+machine)}
+				})
+				c.updateThrottledShare()
+			}
+			if share := *c.member.announcedShare.Load(); share < phase.minShare || share > phase.maxShare {
+				t.Errorf("%s: throttled share is %.3f, expected %v to %v", phase.name, share, phase.minShare, phase.maxShare)
+			}
+		}
+	})
+}

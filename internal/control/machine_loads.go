@@ -1,0 +1,66 @@
+package control
+
+import (
+	"net"
+	"time"
+
+	"github.com/tovana/tollway/internal/row"
+)
+
+// Row rates predict a machine's load poorly: machines differ in speed, run other programs, and serve groups with more or
+// fewer queries. So a large cluster corrects the prediction by each machine's measured CPU utilization. A moved shard
+// changes the prediction at once, and so the delay of the measurement causes no oscillation. See journal/part-placement.md.
+const (
+	correctionInterval = 2 * time.Second
+	// correctionSmoothing is the weight of one sample in a correction.
+	correctionSmoothing = 0.1
+	// minCorrectedUtilization is the utilization below which, on every machine, corrections decay to zero.
+	minCorrectedUtilization = 0.3
+)
+
+// machineLoad describes the up nodes that share the host of their peer address.
+type machineLoad struct {
+	nodes []row.NodeID
+	// predicted is in rows per second, and utilization is a share of the machine's cores.
+	predicted, utilization float64
+}
+
+// updateCorrections moves each node's correction towards its share of the load that its machine has beyond the prediction.
+func (s *scheduler) updateCorrections() {
+	if !s.generation.IsLarge() || time.Since(s.correctedAt) < correctionInterval {
+		return
+	}
+	s.correctedAt = time.Now()
+	machines := s.sumMachineLoads()
+	var total machineLoad
+	isBusy := false
+	for _, machine := range machines {
+		total.predicted, total.utilization = total.predicted+machine.predicted, total.utilization+machine.utilization*float64(len(machine.nodes))
+		isBusy = isBusy || machine.utilization >= minCorrectedUtilization
+	}
+	for _, machine := range machines {
+		excess := 0.0
+		if isBusy {
+			excess = machine.utilization*total.predicted/total.utilization - machine.predicted/float64(len(machine.nodes))
+		}
+		for _, id := range machine.nodes {
+			s.corrections[id] += correctionSmoothing * (excess - s.corrections[id])
+		}
+	}
+}
+
+func (s *scheduler) sumMachineLoads() map[string]*machineLoad {
+	loads, machines := s.sumLoads(), map[string]*machineLoad{}
+	for _, node := range s.generation.Nodes {
+		if !s.isHeard(node, suspicionTimeout) {
+			continue
+		}
+		host, _, _ := net.SplitHostPort(node.PeerAddress) // Peer addresses are validated when a node starts.
+		if machines[host] == nil {
+			machines[host] = &machineLoad{utilization: float64(s.heartbeats.get(node).Health.CPUUtilization)}
+		}
+		machines[host].nodes = append(machines[host].nodes, node.ID)
+		machines[host].predicted += loads.nodes[node.ID]
+	}
+	return machines
+}
