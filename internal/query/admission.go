@@ -39,7 +39,7 @@ func (a *admission) throttleQuery(ctx context.Context, nodeCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	if a.throttle.SetLimit(throttledQueryRate / rate.Limit(nodeCount)); a.throttle.Wait(ctx) != nil {
-		return failure.Errorf(failure.Overloaded, "appends are slow, so the cluster admits only %d new queries per second", throttledQueryRate)
+		return failure.Errorf(failure.Overloaded, "appends are slow, so the cluster admits fewer new queries, down to %d per second", throttledQueryRate)
 	}
 	return nil
 }

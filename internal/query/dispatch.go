@@ -9,20 +9,6 @@ import (
 
 	"github.com/tovana/tollway/internal/failure"
 	"github.com/tovana/tollway/internal/row"
-	"github.com/tovana/tollway/internal/schedule"
-)
-
-const (
-	// A call that takes probeInterval is hedged if its node does not answer a probe within probeTimeout, so that a
-	// paused node costs little and a long scan is not run twice. After hedgeDelay it is hedged in any case.
-	probeInterval = 40 * time.Millisecond
-	probeTimeout  = 100 * time.Millisecond
-	hedgeDelay    = 2 * pageBudget
-	// All three are stretched where a typical probe takes more than nominalProbeLatency. In a general overload, hedges
-	// would make the other replicas index every journal too.
-	nominalProbeLatency = 10 * time.Millisecond
-	// avoidanceTime is how long a node that failed a call or a probe is asked last.
-	avoidanceTime = 2 * time.Second
 )
 
 // response is an answer that covers several sources, some of which can have failed.
@@ -106,7 +92,7 @@ func dispatch[R response](
 			continue
 		}
 		if ended.err != nil && failure.GetCode(ended.err) == failure.Overloaded {
-			x.unresponsive.Store(congestedNode(ended.node), time.Now())
+			x.congested.recordEvent(ended.node)
 			if slices.ContainsFunc(ended.sources, func(refused *source) bool { return !x.canDivert(states[refused]) }) {
 				return nil, ended.err
 			}
@@ -187,35 +173,12 @@ func runAttempt[R response](
 	})
 	defer timer.Stop()
 	received, err := call(ctx, address, started.sources)
-	if err != nil && ctx.Err() == nil && failure.GetCode(err) != failure.Overloaded {
+	if err == nil {
+		x.answered.recordEvent(started.node)
+	} else if ctx.Err() == nil && failure.GetCode(err) != failure.Overloaded {
 		x.markUnresponsive(started.node)
 	}
 	report(outcome[R]{attempt: started, response: received, err: err})
-}
-
-func (e *Engine) stretchDelay(delay time.Duration) time.Duration {
-	return time.Duration(float64(delay) * max(1, float64(e.probeLatency.GetTypical())/float64(nominalProbeLatency)))
-}
-
-// waitUntilSlow returns true when a running call should be hedged, and false when ctx ends.
-func (e *Engine) waitUntilSlow(ctx context.Context, node row.NodeID, address string) bool {
-	timeout := e.stretchDelay(probeTimeout)
-	for deadline, pause := time.Now().Add(e.stretchDelay(hedgeDelay)), timeout; time.Now().Before(deadline); pause = min(2*pause, 4*timeout) {
-		startTime := time.Now()
-		probeCtx, cancel := context.WithTimeout(ctx, timeout)
-		_, err := probeMethod.Call(probeCtx, e.Endpoint, address, &struct{}{})
-		cancel()
-		if err == nil {
-			e.probeLatency.AddSample(time.Since(startTime))
-		} else if ctx.Err() == nil {
-			e.markUnresponsive(node)
-			return true
-		}
-		if !schedule.Sleep(ctx, pause) {
-			return false
-		}
-	}
-	return true
 }
 
 // rankReplicas orders the nodes to ask for a source. All coordinators ask the same one first, so that only one
@@ -231,23 +194,26 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 		}
 		copyset := newest.Copysets[pending.part.Copyset]
 		first := int(pending.Info.ContentHash % uint64(len(copyset.Nodes)))
+		if newest.IsLarge() {
+			first = slices.Index(copyset.Nodes, newest.GetPartReader(copyset.Nodes))
+		}
 		nodes = slices.Concat(copyset.Nodes[first:], copyset.Nodes[:first], copyset.Leaving)
 	} else {
 		nodes = pending.shard.GetNodes()
 		nodes = append(nodes[1:], nodes[0])
 	}
-	if len(nodes) > 2 && x.isAvoided(congestedNode(nodes[0])) && !x.isAvoided(congestedNode(nodes[1])) {
+	if len(nodes) > 2 && x.isCongested(nodes[0]) && !x.isCongested(nodes[1]) {
 		nodes[0], nodes[1] = nodes[1], nodes[0]
 	}
 	nodes = newest.RankReplicas(nodes, preferred)
 	getRank := func(node row.NodeID) int {
 		switch {
-		case x.isAvoided(node):
+		case x.isUnresponsive(node):
 			return 2
 		case node == x.Self:
 		// The nodes of a machine fail together, and each would cost a round a probe timeout. A shard keeps its order,
 		// because its other replicas may have no index.
-		case !newest.IsUp(node), pending.part != nil && x.isAvoided(newest.GetNode(node).FailureDomain):
+		case !newest.IsUp(node), pending.part != nil && x.failedDomains.hasEventWithin(newest.GetNode(node).FailureDomain, avoidanceTime):
 			return 1
 		}
 		return 0
@@ -256,24 +222,10 @@ func (x *execution) rankReplicas(pending *source) []row.NodeID {
 	return nodes
 }
 
-// congestedNode is the key under which a node that refused a scan is avoided in favor of the next replica.
-type congestedNode row.NodeID
-
 // canDivert reports whether a source that a congested node has refused has a second replica to try. The last one is
 // spared: for a shard it is the sequencer, which has no index.
 func (e *Engine) canDivert(refused *progress) bool {
-	return len(refused.untried) > 1 && !e.isAvoided(congestedNode(refused.untried[0]))
-}
-
-func (e *Engine) markUnresponsive(node row.NodeID) {
-	e.unresponsive.Store(node, time.Now())
-	e.unresponsive.Store(e.Member.Current().GetNode(node).FailureDomain, time.Now())
-}
-
-// isAvoided reports whether a node ID, a congestedNode or a failure domain was recorded within avoidanceTime.
-func (e *Engine) isAvoided(nodeOrDomain any) bool {
-	failedAt, ok := e.unresponsive.Load(nodeOrDomain)
-	return ok && time.Since(failedAt.(time.Time)) < avoidanceTime
+	return len(refused.untried) > 1 && !e.isCongested(refused.untried[0])
 }
 
 func getNames(sources []*source) []sourceName {

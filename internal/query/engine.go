@@ -5,7 +5,7 @@ package query
 import (
 	"context"
 	"errors"
-	"sync"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -52,10 +52,7 @@ type Engine struct {
 	catalogPages *catalogPageCache
 	prefetcher   *prefetcher
 	predictor    statePredictor
-	// unresponsive maps the ID and the failure domain of a node that failed a call to the time of that failure,
-	// and a congestedNode to the time when it was last found congested.
-	unresponsive sync.Map
-	probeLatency journal.LatencyEstimate
+	peerHealth
 }
 
 // NewEngine returns a coordinator.
@@ -85,8 +82,11 @@ type execution struct {
 
 // acceptQuery validates a client's new query, and applies the cluster's throttle to it.
 func (e *Engine) acceptQuery(ctx context.Context, query *Query) error {
-	if err := e.validateQuery(query); err != nil || !e.IsIntakeStarved() {
+	if err := e.validateQuery(query); err != nil {
 		return err
+	}
+	if !e.IsIntakeStarved() && rand.Float64() >= e.Member.GetThrottledShare() {
+		return nil
 	}
 	return e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes))
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/tovana/tollway/internal/rpc"
 )
 
-// A query can call hundreds of nodes. If every node of a large cluster coordinated, most calls would need a new
-// connection, and the dials would saturate the network. So consecutive nodes share the last of them as their
-// coordinator. See journal/scale.md.
+// A query of several groups can call hundreds of nodes. If every node of a large cluster coordinated those, most calls
+// would need a new connection, and the dials would saturate the network. So consecutive nodes share the last of them as
+// their coordinator. A query of one group calls few nodes, and is not worth a second transfer. See journal/scale.md.
 const nodesPerCoordinator = 16
 
 var coordinateMethod = rpc.Method[task, answer]{Name: "query.coordinate", Class: rpc.ClassQuery}
@@ -82,13 +82,22 @@ func (e *Engine) submitTask(ctx context.Context, submitted task) (*answer, error
 			return nil, err
 		}
 	}
-	if coordinator := e.selectCoordinator(); coordinator != nil {
+	if coordinator := e.selectCoordinator(); coordinator != nil && !e.hasOneGroup(&submitted) {
 		// The coordinator may be the node that has failed or is cut off.
 		if result, err := e.forwardTask(ctx, coordinator, &submitted); failure.GetCode(err) != failure.Unavailable {
 			return result, err
 		}
 	}
 	return e.runTask(ctx, &submitted)
+}
+
+// hasOneGroup reports whether the task reads a single group, or has a cursor that runTask will refuse.
+func (e *Engine) hasOneGroup(t *task) bool {
+	if t.Query != nil {
+		return len(t.Query.Groups) == 1
+	}
+	decoded, err := e.decodeToken(t.Cursor, queryCursor)
+	return err != nil || len(decoded.Query.Groups) == 1
 }
 
 // selectCoordinator returns nil if this node coordinates.
@@ -99,7 +108,7 @@ func (e *Engine) selectCoordinator() *catalog.Node {
 		return nil
 	}
 	for _, node := range slices.Backward(nodes[1:]) {
-		if node.State == catalog.NodeUp && !node.Draining && !e.isAvoided(node.ID) {
+		if node.State == catalog.NodeUp && !node.Draining && !e.isUnresponsive(node.ID) {
 			return node
 		}
 	}
@@ -111,7 +120,7 @@ func (e *Engine) forwardTask(ctx context.Context, coordinator *catalog.Node, for
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(e.stretchDelay(probeInterval), func() {
-		for e.waitUntilSlow(ctx, coordinator.ID, coordinator.PeerAddress) && !e.isAvoided(coordinator.ID) {
+		for e.waitUntilSlow(ctx, coordinator.ID, coordinator.PeerAddress) && !e.isUnresponsive(coordinator.ID) {
 			continue
 		}
 		cancel()

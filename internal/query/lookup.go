@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -110,7 +109,7 @@ func (x *execution) testCopysets(ctx context.Context, keys row.Range, pages []*s
 	var copysets []*source
 	for id, digest := range tested.digests {
 		if digest != 0 || len(pages) > 0 {
-			copysets = append(copysets, newCopysetSource(x.generation, catalog.CopysetID(id)))
+			copysets = append(copysets, newCopysetSource(catalog.CopysetID(id)))
 		}
 	}
 	replies, err := dispatch(ctx, x, copysets, func(ctx context.Context, address string, copysets []*source) (*lookupResponse, error) {
@@ -145,14 +144,9 @@ func (l *lookupRound) addResult(copyset catalog.CopysetID, result *copysetResult
 	}
 }
 
-// newCopysetSource returns a placeholder part, so that dispatch chooses among the copyset's members. Its ContentHash
-// selects the first: in a large cluster that of the lowest stripe, so that a third of the nodes get a call.
-func newCopysetSource(generation *catalog.Generation, id catalog.CopysetID) *source {
-	first := int(id)
-	if nodes := generation.Copysets[id].Nodes; generation.IsLarge() {
-		first = slices.Index(nodes, slices.MinFunc(nodes, func(a, b row.NodeID) int { return cmp.Compare(generation.GetStripe(a), generation.GetStripe(b)) }))
-	}
-	return newPartSource(0, &catalog.Part{Copyset: id, Info: catalog.PartInfo{ContentHash: uint64(first)}}, nil)
+// newCopysetSource returns a placeholder part, so that dispatch chooses among the copyset's members.
+func newCopysetSource(id catalog.CopysetID) *source {
+	return newPartSource(0, &catalog.Part{Copyset: id, Info: catalog.PartInfo{ContentHash: uint64(id)}}, nil)
 }
 
 // listCandidates returns the candidates in each of pages, or all parts of a page that was not tested.

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// roundGrowth is the greatest factor by which a round that leaves the page unfilled widens the next one.
+	// roundGrowth is the least factor by which a round with almost no hits widens the next one.
 	roundGrowth  = 8
 	maxRowBudget = 1 << 56
 	// budgetMargin widens an estimate of the rows that fill a page, so that one round usually suffices.
@@ -54,7 +54,7 @@ func (b *roundBudget) grow(last roundResult) {
 // estimateGrowth returns the factor by which the rows that hold missingCount more hits exceed those that held hitCount.
 func estimateGrowth(hitCount, missingCount int) float64 {
 	if hitCount < minSampleSize {
-		return roundGrowth
+		return max(roundGrowth, budgetMargin*float64(missingCount)/minSampleSize)
 	}
-	return min(roundGrowth, budgetMargin*float64(missingCount)/float64(hitCount))
+	return budgetMargin * float64(missingCount) / float64(hitCount)
 }

@@ -114,7 +114,7 @@ func (j *scanJob) runByRange(ctx context.Context) (segment.ScanResult, error) {
 			return result, err
 		}
 		passedCount += waveCount
-		waveCount = 1 + int(float64(passedCount)*estimateGrowth(len(result.Matches), j.request.Limit-len(result.Matches)))
+		waveCount = 1 + int(float64(passedCount)*min(roundGrowth, estimateGrowth(len(result.Matches), j.request.Limit-len(result.Matches))))
 	}
 }
 
