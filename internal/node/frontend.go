@@ -27,7 +27,10 @@ import (
 )
 
 const (
-	headerTimeout = 10 * time.Second
+	grpcHandshakeTimeout = 10 * time.Second
+	// headerTimeout also closes a connection that has had no request yet. Clients keep spare ones, Go's for 90 s, and a
+	// request that races with the close fails.
+	headerTimeout = 100 * time.Second
 	bodyTimeout   = 2 * time.Minute
 	idleTimeout   = 5 * time.Minute
 	// responseTimeout counts from the request's header. It applies to the handlers that set no deadline of their own.
@@ -132,7 +135,7 @@ func (f *frontend) activate(api *native.Server) {
 	loki.Register(f.mux, api)
 	otlp.RegisterHTTP(f.mux, api.Writer)
 	f.isActive.Store(true)
-	f.grpcServer = otlp.NewGRPCServer(api.Writer, append(f.access.getGRPCOptions(), grpc.ConnectionTimeout(headerTimeout))...)
+	f.grpcServer = otlp.NewGRPCServer(api.Writer, append(f.access.getGRPCOptions(), grpc.ConnectionTimeout(grpcHandshakeTimeout))...)
 	f.servers.Go(func() { _ = f.grpcServer.Serve(f.grpcListener) }) // It returns when the server is stopped.
 }
 

@@ -74,14 +74,26 @@ func TestOTLPErrorsOfTheFrontendAreStatusMessages(t *testing.T) {
 	})
 }
 
+func TestSpareConnectionOutlastsTheDefaultClientPool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, dial := startTestFrontend(t)
+		connection := dial("node:1")
+		time.Sleep(http.DefaultTransport.(*http.Transport).IdleConnTimeout)
+		_, _ = io.WriteString(connection, "GET /healthz HTTP/1.0\r\n\r\n") // A failed write gets no response.
+		if response, err := io.ReadAll(connection); !strings.HasPrefix(string(response), "HTTP/1.0 200") {
+			t.Errorf("response is %q with the error %v, expected status 200", response, err)
+		}
+	})
+}
+
 func TestStalledClientsAreDisconnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, dial := startTestFrontend(t)
 		f.activate(&native.Server{})
-		for _, address := range []string{"node:1", "node:2"} {
+		for address, timeout := range map[string]time.Duration{"node:1": headerTimeout, "node:2": grpcHandshakeTimeout} {
 			startTime := time.Now()
-			if _, _ = io.ReadAll(dial(address)); time.Since(startTime) > headerTimeout+time.Second {
-				t.Errorf("%s kept a silent client for %s, expected %s", address, time.Since(startTime), headerTimeout)
+			if _, _ = io.ReadAll(dial(address)); time.Since(startTime) > timeout+time.Second {
+				t.Errorf("%s kept a silent client for %s, expected %s", address, time.Since(startTime), timeout)
 			}
 		}
 
