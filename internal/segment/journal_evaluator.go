@@ -53,39 +53,26 @@ func (e *journalEvaluator) release() {
 	}
 }
 
-// zoneCandidates holds the zones of a section in which an expression may have some result.
-type zoneCandidates struct {
-	// byTokens considers only the token filters, and byResults also the results of earlier tests.
-	byTokens, byResults sectionZones
-}
-
-// findZones sets found to the zones of a section in which the expression may have the expected result.
-func (e *journalEvaluator) findZones(sectionIndex int, expected bool, found *zoneCandidates) {
+// findZones returns the zones of a run in which the expression may have the expected result: by its token filters, and
+// also by the results of earlier tests.
+func (e *journalEvaluator) findZones(run runLocation, expected bool) (byTokens, byResults zoneMask) {
 	switch e.Operator {
 	case filter.OperatorAll:
-		for runIndex := range found.byTokens {
-			found.byTokens[runIndex], found.byResults[runIndex] = ^zoneMask(0), ^zoneMask(0)
-		}
+		return allZones, allZones
 	case filter.OperatorPredicate:
-		e.predicate.findZones(sectionIndex, expected, found)
+		return e.predicate.findZones(run, expected)
 	case filter.OperatorNot:
-		e.operands[0].findZones(sectionIndex, !expected, found)
-	default:
-		e.operands[0].findZones(sectionIndex, expected, found)
-		var other zoneCandidates
-		for index := 1; index < len(e.operands); index++ {
-			e.operands[index].findZones(sectionIndex, expected, &other)
-			for runIndex := range found.byTokens {
-				if expected == (e.Operator == filter.OperatorAnd) {
-					found.byTokens[runIndex] &= other.byTokens[runIndex]
-					found.byResults[runIndex] &= other.byResults[runIndex]
-				} else {
-					found.byTokens[runIndex] |= other.byTokens[runIndex]
-					found.byResults[runIndex] |= other.byResults[runIndex]
-				}
-			}
+		return e.operands[0].findZones(run, !expected)
+	}
+	byTokens, byResults = e.operands[0].findZones(run, expected)
+	for index := 1; index < len(e.operands); index++ {
+		if tokenZones, resultZones := e.operands[index].findZones(run, expected); expected == (e.Operator == filter.OperatorAnd) {
+			byTokens, byResults = byTokens&tokenZones, byResults&resultZones
+		} else {
+			byTokens, byResults = byTokens|tokenZones, byResults|resultZones
 		}
 	}
+	return byTokens, byResults
 }
 
 // extendFilters completes the token filters of a run, and reports whether any grew.

@@ -6,8 +6,8 @@ import "math/bits"
 // section is nil too for a section. order is nil until the slice is opened.
 type scanNode struct {
 	journalZone
-	// zones has the candidates that are not evaluated yet, and passedZones those that only earlier results rule out.
-	zones, passedZones zoneMask
+	// zones has the slice's candidates that are not evaluated yet.
+	zones zoneMask
 	// rows has the slice's rows in the scan's range, and matches the remaining matches of the current zone.
 	rows    indexRange
 	matches rowMask
@@ -51,8 +51,8 @@ func (h *nodeHeap) getMatchRow(n *scanNode) int { return n.startRow + h.getNextB
 // getFirst returns the first node. It is valid until the next push.
 func (h *nodeHeap) getFirst() *scanNode { return &h.nodes[h.entries[0].nodeIndex] }
 
-// push adds a node whose rows lie in extent, and returns it for the caller to set.
-func (h *nodeHeap) push(extent *journalExtent) *scanNode {
+// push adds a node whose rows lie in extent, and returns it.
+func (h *nodeHeap) push(extent *journalExtent, run runLocation) *scanNode {
 	if h.count == len(h.entries) {
 		h.entries, h.nodes = append(h.entries, heapEntry{nodeIndex: h.count}), append(h.nodes, scanNode{})
 	}
@@ -61,6 +61,7 @@ func (h *nodeHeap) push(extent *journalExtent) *scanNode {
 		h.entries[index] = h.entries[(index-1)/2]
 	}
 	h.entries[index], h.count = entry, h.count+1
+	h.nodes[entry.nodeIndex] = scanNode{journalZone: journalZone{runLocation: run}}
 	return &h.nodes[entry.nodeIndex]
 }
 

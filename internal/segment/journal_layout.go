@@ -21,8 +21,7 @@ type (
 	zoneMask = uint64
 )
 
-// sectionZones is indexed like journalSection.getRun.
-type sectionZones [runsPerSection + 1]zoneMask
+const allZones = ^zoneMask(0)
 
 // getBitRange returns the word with those of the bits [start, end) that exist.
 func getBitRange(start, end int) uint64 {

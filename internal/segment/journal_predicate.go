@@ -50,46 +50,44 @@ func (p *journalPredicate) release() {
 	journalPredicatePool.Put(p)
 }
 
-func (p *journalPredicate) getSection(sectionIndex int) *predicateSection {
-	section := &p.sections[sectionIndex]
+// findZones is journalEvaluator.findZones. It precedes every other use of the run.
+func (p *journalPredicate) findZones(run runLocation, expected bool) (byTokens, byResults zoneMask) {
+	section := &p.sections[run.sectionIndex]
 	if section.sectionResults == nil {
-		layout := p.loader.getSection(sectionIndex)
-		section.sectionResults = p.results.getSection(sectionIndex)
-		if p.usesFilters && bits.TrailingZeros32(^section.probedRuns.Load()) < len(layout.runs)+min(1, layout.last.zoneCount) {
-			section.filters = layout.filters.getField(p.field.field)
+		section.sectionResults = p.results.getSection(run.sectionIndex)
+		if p.usesFilters && bits.TrailingZeros32(^section.probedRuns.Load()) < len(run.section.runs)+min(1, run.section.last.zoneCount) {
+			section.filters = run.section.filters.getField(p.field.field)
+			p.probeFilters(run)
 		}
+		p.loader.pacer.AddWork(300)
 	}
-	return section
+	results := &section.runs[run.runIndex]
+	if !expected {
+		return allZones, ^results.trueZones.Load()
+	}
+	byTokens = ^results.prunedZones.Load()
+	return byTokens, byTokens &^ results.falseZones.Load()
 }
 
-func (p *journalPredicate) extendFilter(run runLocation) (bool, error) {
-	return p.loader.extendFilter(run.section, run.runIndex, p.sections[run.sectionIndex].filters)
+func (p *journalPredicate) extendFilter(run runLocation) (hasGrown bool, err error) {
+	if hasGrown, err = p.loader.extendFilter(run.section, run.runIndex, p.sections[run.sectionIndex].filters); hasGrown {
+		p.probeFilters(run)
+	}
+	return hasGrown, err
 }
 
-// findZones is journalEvaluator.findZones.
-func (p *journalPredicate) findZones(sectionIndex int, expected bool, found *zoneCandidates) {
-	section := p.getSection(sectionIndex)
-	if p.loader.pacer.AddWork(100); section.filters != nil {
-		p.probeFilters(section, len(p.loader.getSection(sectionIndex).runs))
+// probeFilters adds the verdicts of the new token filters of the section of run to its results. It stores them last, because
+// each store would wait for the cache misses before it.
+func (p *journalPredicate) probeFilters(run runLocation) {
+	section := p.sections[run.sectionIndex]
+	if section.filters == nil {
+		return
 	}
-	for runIndex := range found.byTokens {
-		if expected {
-			found.byTokens[runIndex] = ^section.prunedZones[runIndex].Load()
-			found.byResults[runIndex] = found.byTokens[runIndex] &^ section.falseZones[runIndex].Load()
-		} else {
-			found.byTokens[runIndex], found.byResults[runIndex] = ^zoneMask(0), ^section.trueZones[runIndex].Load()
-		}
-	}
-}
-
-// probeFilters adds the verdicts of new token filters to section. It stores them last, because each store would wait
-// for the cache misses before it.
-func (p *journalPredicate) probeFilters(section *predicateSection, lastRun int) {
-	var prunedZones sectionZones
+	var prunedZones [runsPerSection + 1]zoneMask
 	probedRuns := section.probedRuns.Load()
 	section.filters.mutex.Lock()
-	for runIndex := range prunedZones {
-		if f := &section.filters.runs[runIndex]; probedRuns>>runIndex&1 == 0 && runIndex <= lastRun {
+	for runIndex := range len(run.section.runs) + 1 {
+		if f := &section.filters.runs[runIndex]; probedRuns>>runIndex&1 == 0 {
 			if prunedZones[runIndex] = ^f.findZones(p.Predicate, &p.tokens); f.isFinal {
 				probedRuns |= 1 << runIndex
 			}
@@ -98,7 +96,7 @@ func (p *journalPredicate) probeFilters(section *predicateSection, lastRun int) 
 	section.filters.mutex.Unlock()
 	for runIndex, zones := range prunedZones {
 		if zones != 0 {
-			section.prunedZones[runIndex].Or(zones)
+			section.runs[runIndex].prunedZones.Or(zones)
 			p.loader.pacer.AddWork(100)
 		}
 	}
@@ -107,8 +105,8 @@ func (p *journalPredicate) probeFilters(section *predicateSection, lastRun int) 
 
 // selectRows returns those of rows that match. It tests only those that no scan has tested yet.
 func (p *journalPredicate) selectRows(z *journalZone, rows rowMask) (rowMask, error) {
-	section := p.sections[z.sectionIndex].sectionResults
-	tested, matched := section.getZone(z.runIndex, z.zone)
+	run := &p.sections[z.sectionIndex].runs[z.runIndex]
+	tested, matched := run.getZone(z.zone)
 	if untested := rows &^ tested; untested != 0 {
 		if wholeZoneDivisor*bits.OnesCount64(rows|tested) > bits.OnesCount64(z.allRows) {
 			untested = z.allRows &^ tested
@@ -118,7 +116,7 @@ func (p *journalPredicate) selectRows(z *journalZone, rows rowMask) (rowMask, er
 			return 0, err
 		}
 		matched |= newlyMatched
-		p.results.setZone(section, z, tested|newlyTested, matched)
+		p.results.setZone(run, z, tested|newlyTested, matched)
 	}
 	return rows & matched, nil
 }

@@ -9,7 +9,7 @@ import (
 // Sizes in memory.
 const (
 	sectionResultsSize = 600
-	runResultsSize     = 16 * zonesPerRun
+	otherZonesSize     = 16 * zonesPerRun
 )
 
 // predicateResults holds what scans have learned about one predicate on one shard, whatever their filters, ranges and
@@ -22,14 +22,17 @@ type predicateResults struct {
 	sections []*sectionResults
 }
 
-// sectionResults is indexed like journalSection.getRun.
 type sectionResults struct {
-	// probedRuns has the bit of each run for which prunedZones has all that its final token filter rules out.
+	// probedRuns has the bit of each run whose prunedZones has all that its final token filter rules out.
 	probedRuns atomic.Uint32
-	// No row of falseZones matches, and every row of trueZones.
-	prunedZones, falseZones, trueZones [runsPerSection + 1]atomic.Uint64
-	// runs has the results of the other zones.
-	runs [runsPerSection + 1]atomic.Pointer[[zonesPerRun]zoneResult]
+	// runs is indexed like journalSection.getRun.
+	runs [runsPerSection + 1]runResults
+}
+
+type runResults struct {
+	// No row of prunedZones or falseZones matches, and every row of trueZones.
+	prunedZones, falseZones, trueZones atomic.Uint64
+	otherZones                         atomic.Pointer[[zonesPerRun]zoneResult]
 }
 
 // zoneResult has two rowMask values. A bit of matched is valid once that of tested is set.
@@ -56,33 +59,32 @@ func (r *predicateResults) getSection(sectionIndex int) *sectionResults {
 }
 
 // getZone returns the rows of a zone whose result is known, and those of them that match.
-func (s *sectionResults) getZone(runIndex, zone int) (tested, matched rowMask) {
-	if s.trueZones[runIndex].Load()>>zone&1 != 0 {
+func (r *runResults) getZone(zone int) (tested, matched rowMask) {
+	if r.trueZones.Load()>>zone&1 != 0 {
 		return ^rowMask(0), ^rowMask(0)
 	}
-	if (s.prunedZones[runIndex].Load()|s.falseZones[runIndex].Load())>>zone&1 != 0 {
+	if (r.prunedZones.Load()|r.falseZones.Load())>>zone&1 != 0 {
 		return ^rowMask(0), 0
 	}
-	if run := s.runs[runIndex].Load(); run != nil {
-		tested = run[zone].tested.Load()
-		matched = run[zone].matched.Load() & tested
+	if zones := r.otherZones.Load(); zones != nil {
+		tested = zones[zone].tested.Load()
+		matched = zones[zone].matched.Load() & tested
 	}
 	return tested, matched
 }
 
-// setZone adds the result of the tested rows of a zone to section, which is one of r.sections.
-func (r *predicateResults) setZone(section *sectionResults, z *journalZone, tested, matched rowMask) {
+// setZone adds the result of the tested rows of a zone to run, which belongs to r.
+func (r *predicateResults) setZone(run *runResults, z *journalZone, tested, matched rowMask) {
 	switch {
 	case matched == z.allRows:
-		section.trueZones[z.runIndex].Or(1 << z.zone)
+		run.trueZones.Or(1 << z.zone)
 	case matched == 0 && tested == z.allRows:
-		section.falseZones[z.runIndex].Or(1 << z.zone)
+		run.falseZones.Or(1 << z.zone)
 	default:
-		run := &section.runs[z.runIndex]
-		if run.Load() == nil && run.CompareAndSwap(nil, new([zonesPerRun]zoneResult)) {
-			r.cache.growValue(r.key, r, runResultsSize)
+		if run.otherZones.Load() == nil && run.otherZones.CompareAndSwap(nil, new([zonesPerRun]zoneResult)) {
+			r.cache.growValue(r.key, r, otherZonesSize)
 		}
-		result := &run.Load()[z.zone]
+		result := &run.otherZones.Load()[z.zone]
 		result.matched.Or(matched)
 		result.tested.Or(tested)
 	}

@@ -35,10 +35,10 @@ func (p *journalPrefix) addCursors(s *scanner, sourceIndex int) {
 	for sectionIndex := range len(p.sections) + 1 {
 		section := p.getSection(sectionIndex)
 		if j.isRelevant(&section.extent) {
-			*j.heap.push(&section.extent) = scanNode{journalZone: journalZone{runLocation: runLocation{sectionIndex: sectionIndex}}}
+			j.heap.push(&section.extent, runLocation{sectionIndex: sectionIndex})
 		}
 		if j.isRelevant(&section.last.journalExtent) {
-			*j.heap.push(&section.last.journalExtent) = scanNode{journalZone: journalZone{runLocation: runLocation{section, sectionIndex, len(section.runs)}}}
+			j.heap.push(&section.last.journalExtent, runLocation{section, sectionIndex, len(section.runs)})
 		}
 	}
 	j.cursor = &cursor{bound: s.getStartBound(), sourceIndex: sourceIndex, journal: j}
@@ -110,7 +110,7 @@ func (j *journalScan) advance() (err error) {
 		case n.section == nil:
 			j.openSection(n.sectionIndex)
 		case n.slice == nil:
-			err = j.openRun(n.runLocation, n.zones, n.passedZones)
+			err = j.openRun(n.runLocation)
 		case n.order == nil:
 			err = j.openSlice(n)
 		default:
@@ -125,20 +125,18 @@ func (j *journalScan) advance() (err error) {
 
 // openSection replaces the first node with those of the full runs of a section that can have a match.
 func (j *journalScan) openSection(sectionIndex int) {
-	var found zoneCandidates
 	j.heap.removeFirst()
-	j.evaluator.findZones(sectionIndex, true, &found)
 	section := j.loader.getSection(sectionIndex)
 	for runIndex := range section.runs {
-		run, zones := &section.runs[runIndex], found.byResults[runIndex]
-		passedZones := found.byTokens[runIndex] &^ zones
-		switch {
-		case !j.isRelevant(&run.journalExtent):
-		case zones == 0:
+		run, location := &section.runs[runIndex], runLocation{section, sectionIndex, runIndex}
+		if !j.isRelevant(&run.journalExtent) {
+			continue
+		}
+		if zones, passedZones := j.findZones(location); zones != 0 {
+			j.heap.push(&run.journalExtent, location)
+		} else {
 			j.countRun(passedZones)
 			j.stats.RowsScanned += int64(run.rowCount * bits.OnesCount64(passedZones) / zonesPerRun)
-		default:
-			*j.heap.push(&run.journalExtent) = scanNode{journalZone: journalZone{runLocation: runLocation{section, sectionIndex, runIndex}}, zones: zones, passedZones: passedZones}
 		}
 	}
 }
@@ -153,18 +151,16 @@ func (j *journalScan) countRun(zones zoneMask) {
 	}
 }
 
-// openRun replaces the first node with the slices of a run that can have a match. zones is 0 if it is not known yet.
-func (j *journalScan) openRun(location runLocation, zones, passedZones zoneMask) (err error) {
+// openRun replaces the first node with the slices of a run that can have a match.
+func (j *journalScan) openRun(location runLocation) (err error) {
 	j.heap.removeFirst()
 	run := location.section.getRun(location.runIndex)
-	if zones == 0 {
-		zones, passedZones = j.findRunZones(location)
-	}
+	zones, passedZones := j.findZones(location)
 	// A filter costs more than a scan of its run, and is not built for a scan that reaches only the run's late rows.
 	if zones != 0 && j.Range.High.Time > run.maxTime {
 		var hasGrown bool
 		if hasGrown, err = j.evaluator.extendFilters(location); hasGrown {
-			zones, passedZones = j.findRunZones(location)
+			zones, passedZones = j.findZones(location)
 		}
 	}
 	j.countRun(zones | passedZones)
@@ -172,7 +168,8 @@ func (j *journalScan) openRun(location runLocation, zones, passedZones zoneMask)
 		slice := &run.slices[index]
 		if slice.zones&rest != 0 && j.isRelevant(&slice.journalExtent) {
 			if j.stats.RowsScanned += int64(slice.countRows(passedZones)); slice.zones&zones != 0 {
-				*j.heap.push(&slice.journalExtent) = scanNode{journalZone: journalZone{runLocation: location, slice: slice}, zones: slice.zones & zones}
+				n := j.heap.push(&slice.journalExtent, location)
+				n.slice, n.zones = slice, slice.zones&zones
 			}
 		}
 		rest &^= slice.zones
@@ -180,11 +177,11 @@ func (j *journalScan) openRun(location runLocation, zones, passedZones zoneMask)
 	return err
 }
 
-func (j *journalScan) findRunZones(run runLocation) (zones, passedZones zoneMask) {
-	var found zoneCandidates
-	j.evaluator.findZones(run.sectionIndex, true, &found)
-	allZones := getBitRange(0, run.section.getRun(run.runIndex).zoneCount)
-	return allZones & found.byResults[run.runIndex], allZones & found.byTokens[run.runIndex] &^ found.byResults[run.runIndex]
+// findZones returns the zones of a run that can have a match, and those that only the results of earlier tests rule out.
+func (j *journalScan) findZones(run runLocation) (zones, passedZones zoneMask) {
+	byTokens, byResults := j.evaluator.findZones(run, true)
+	byTokens &= getBitRange(0, run.section.getRun(run.runIndex).zoneCount)
+	return byTokens & byResults, byTokens &^ byResults
 }
 
 // openSlice restricts the first node to the rows in the scan's range.
