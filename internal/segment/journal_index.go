@@ -14,9 +14,9 @@ const (
 	batchesPerRead = 256
 	// batchOverhead is the memory of a journalBatch, its batchSlice and its entry in JournalIndex.copies.
 	batchOverhead = 256
-	// The results of predicates take at most minResultBudget and resultBudgetPerRow, which holds about 50 that test every row.
-	minResultBudget    = 64 << 10
-	resultBudgetPerRow = 16
+	// The results of predicates take at most minResultBudget and resultBudgetPerZone, which holds 46 that test every row.
+	minResultBudget     = 64 << 10
+	resultBudgetPerZone = 768
 )
 
 // ReadFunc visits the encoded batches of a shard at the offsets [from, to). batch is valid only during visit.
@@ -129,7 +129,7 @@ func (x *JournalIndex) addBatch(offset uint32, encoded []byte) error {
 	}
 	batch, request := &journalBatch{header: header, offset: offset, sectionIndex: uint32(len(x.sections))}, requestID{header.Sequence, header.Node}
 	x.batches, x.copies[request] = append(x.batches, batch), append(x.copies[request], batch)
-	x.results.growBudget(resultBudgetPerRow * int64(header.RowCount))
+	x.results.growBudget(resultBudgetPerZone * int64((header.RowCount+zoneRows-1)/zoneRows))
 	extent, tail := journalExtent{header.MinTime, header.MaxTime, offset, offset + 1, int(header.RowCount)}, &x.tail
 	for rowIndex := 0; rowIndex < extent.rowCount; {
 		if rowIndex = tail.last.addSlice(batch, extent, rowIndex); tail.last.zoneCount == zonesPerRun {
