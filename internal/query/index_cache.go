@@ -37,7 +37,7 @@ type indexCache struct {
 
 	mutex   sync.Mutex
 	entries map[row.ShardID]indexEntry
-	// retiredAt holds when evictIndexes, which alone uses it, first saw each shard of entries retired.
+	// retiredAt holds when releaseRetiredBodies, which alone uses it, first got each shard.
 	retiredAt map[row.ShardID]time.Time
 	demands   map[row.GroupID]*groupDemand
 	// overBudgetAt is when an index was last dropped for its size. Warming it again would only repeat that.
@@ -212,14 +212,12 @@ func (c *indexCache) evictIndexes() {
 	}
 	slices.SortFunc(entries, func(a, b indexEntry) int { return cmp.Compare(b.usedAt.UnixNano(), a.usedAt.UnixNano()) })
 	var keptSize int64
-	retiredAt := map[row.ShardID]time.Time{}
+	var retired []indexEntry
 	for _, entry := range entries {
 		// The index of a retired shard lasts as long as its file, because pinned cursors still read it.
 		if keptSize < c.indexBudget && (isServing[entry.shard] || c.store.Journals.GetLength(entry.shard) > 0) {
 			if keptSize += entry.index.GetMemorySize(); !isServing[entry.shard] {
-				if retiredAt[entry.shard] = cmp.Or(c.retiredAt[entry.shard], time.Now()); time.Since(retiredAt[entry.shard]) > retiredBodyTimeout {
-					entry.index.ReleaseBodies()
-				}
+				retired = append(retired, entry)
 			}
 			continue
 		}
@@ -229,6 +227,17 @@ func (c *indexCache) evictIndexes() {
 		}
 		c.mutex.Unlock()
 		entry.index.ReleaseCache()
+	}
+	c.releaseRetiredBodies(retired, time.Now())
+}
+
+// releaseRetiredBodies frees the decoded rows of those of retired that have been so for retiredBodyTimeout.
+func (c *indexCache) releaseRetiredBodies(retired []indexEntry, now time.Time) {
+	retiredAt := make(map[row.ShardID]time.Time, len(retired))
+	for _, entry := range retired {
+		if retiredAt[entry.shard] = cmp.Or(c.retiredAt[entry.shard], now); now.Sub(retiredAt[entry.shard]) >= retiredBodyTimeout {
+			entry.index.ReleaseBodies()
+		}
 	}
 	c.retiredAt = retiredAt
 }

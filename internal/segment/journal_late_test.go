@@ -68,3 +68,18 @@ func TestJournalServesLateRowsWithoutReading(t *testing.T) {
 		t.Errorf("scan found %d matches with %+v, expected at least 200 from one run and no read", len(result.Matches), result.Stats)
 	}
 }
+
+func TestJournalStandbyScansKeysWithoutReading(t *testing.T) {
+	batches := generateLateShard(rand.New(rand.NewPCG(2, 7)), 2*maxRunRows, 10, 1<<50)
+	index, request := NewJournalIndex(2, NewCache(1<<30)), ScanRequest{Range: row.FullRange()}
+	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), nil, nil))
+	if index.ReleaseWarmedBatches(); !index.HasFullSection() || index.batches[0].body.Load() != nil || index.batches[len(batches)-1].body.Load() == nil {
+		t.Error("expected a full section without bodies, and the body of the last batch")
+	}
+	sources := []Source{getPrefix(t, index, batches, len(batches))}
+	result, err := Scan(sources, request)
+	if requireNoError(t, err); result.BytesRead > 0 {
+		t.Errorf("scan read %d bytes, expected 0", result.BytesRead)
+	}
+	requireNoError(t, compareScan(t, sources, request, buildModel(t, batches)))
+}
