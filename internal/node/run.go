@@ -46,9 +46,7 @@ func Run(ctx context.Context, config Config, options ...func(*Environment)) erro
 			return err
 		}
 	}
-	// Scans and builds use at most CoreCount processors. Pages are merged and sent outside that bound, so one
-	// extra processor would often be too busy to poll the network for appends.
-	environment.MarkBusy = schedule.AdjustProcessors(ctx, environment.CoreCount+2)
+	environment.MarkBusy = schedule.AdjustProcessors(ctx, environment.CoreCount)
 	// The runtime's limit is soft, and omits the mapped executable.
 	debug.SetMemoryLimit(config.MemoryBytes - config.MemoryBytes/16)
 	for _, option := range options {

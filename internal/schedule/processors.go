@@ -14,6 +14,13 @@ const (
 	// at least processorsPerBusyCore processors, and as many for each core that it uses.
 	maxQuietCoreShare     = 0.25
 	processorsPerBusyCore = 2
+	// Scans and builds use one processor per core. Pages are merged and sent outside that bound, and the runtime polls the
+	// network for appends only on a processor that has no other work, so they need spare ones.
+	spareCount = 2
+	// From saturatedCoreShare of each core, that other work and the garbage collector often occupy those too. See
+	// journal/intake-isolation.md.
+	saturatedCoreShare  = 0.75
+	saturatedSpareCount = 6
 	// The CPU time is sampled rarely on a quiet node, where each timer is a measurable cost.
 	quietSampleInterval = 500 * time.Millisecond
 	busySampleInterval  = 100 * time.Millisecond
@@ -22,7 +29,7 @@ const (
 // processors gives the Go runtime no more processors than the load needs. With an idle processor, each goroutine that
 // becomes runnable wakes a thread, which finds no work and sleeps again. See journal/append-path.md.
 type processors struct {
-	maxCount      int
+	coreCount     int
 	setGoMaxProcs func(int) int
 	getCPUTime    func() time.Duration
 	busyStarts    chan struct{}
@@ -32,25 +39,27 @@ type processors struct {
 	wasMarked atomic.Bool // since the last sample
 }
 
-// AdjustProcessors keeps GOMAXPROCS between 1 and maxCount until ctx ends, and then leaves it at maxCount. After
-// markBusy returns, it is maxCount for at least 100 ms.
-func AdjustProcessors(ctx context.Context, maxCount int) (markBusy func()) {
-	return startProcessors(ctx, maxCount, runtime.GOMAXPROCS, getCPUTime).markBusy
+// AdjustProcessors fits GOMAXPROCS to the load on coreCount cores, until ctx ends. After markBusy returns, it exceeds
+// coreCount for at least 100 ms.
+func AdjustProcessors(ctx context.Context, coreCount int) (markBusy func()) {
+	return startProcessors(ctx, coreCount, runtime.GOMAXPROCS, getCPUTime).markBusy
 }
 
-func startProcessors(ctx context.Context, maxCount int, setGoMaxProcs func(int) int, getCPUTime func() time.Duration) *processors {
-	p := &processors{maxCount: maxCount, setGoMaxProcs: setGoMaxProcs, getCPUTime: getCPUTime, busyStarts: make(chan struct{}, 1)}
-	p.setCount(maxCount)
+func startProcessors(ctx context.Context, coreCount int, setGoMaxProcs func(int) int, getCPUTime func() time.Duration) *processors {
+	p := &processors{coreCount: coreCount, setGoMaxProcs: setGoMaxProcs, getCPUTime: getCPUTime, busyStarts: make(chan struct{}, 1)}
+	p.setCount(p.getBusyCount())
 	if getCPUTime() > 0 {
 		go p.sampleLoad(ctx)
 	}
 	return p
 }
 
+func (p *processors) getBusyCount() int { return p.coreCount + spareCount }
+
 func (p *processors) markBusy() {
 	p.wasMarked.Store(true)
-	if int(p.count.Load()) < p.maxCount {
-		p.setCount(p.maxCount)
+	if int(p.count.Load()) < p.getBusyCount() {
+		p.setCount(p.getBusyCount())
 		select {
 		case p.busyStarts <- struct{}{}:
 		default:
@@ -59,7 +68,7 @@ func (p *processors) markBusy() {
 }
 
 func (p *processors) sampleLoad(ctx context.Context) {
-	defer p.setCount(p.maxCount)
+	defer p.setCount(p.getBusyCount())
 	for ctx.Err() == nil {
 		interval := busySampleInterval
 		if p.count.Load() == 1 {
@@ -76,13 +85,15 @@ func (p *processors) sampleLoad(ctx context.Context) {
 }
 
 func (p *processors) selectCount(coreShare float64) int {
-	switch {
-	case p.wasMarked.Swap(false):
-		return p.maxCount
+	switch wasMarked := p.wasMarked.Swap(false); {
+	case wasMarked && coreShare >= saturatedCoreShare*float64(p.coreCount):
+		return p.coreCount + saturatedSpareCount
+	case wasMarked:
+		return max(int(p.count.Load()), p.getBusyCount()) // Each change stops the world.
 	case coreShare <= maxQuietCoreShare:
 		return 1
 	}
-	return min(int(math.Ceil(processorsPerBusyCore*max(coreShare, 1))), p.maxCount)
+	return min(int(math.Ceil(processorsPerBusyCore*max(coreShare, 1))), p.getBusyCount())
 }
 
 func (p *processors) setCount(count int) {

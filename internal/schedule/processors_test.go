@@ -13,7 +13,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		var count, cpuTime atomic.Int64
 		cpuTime.Store(1)
 		ctx, cancel := context.WithCancel(t.Context())
-		p := startProcessors(ctx, 5, func(next int) int { return int(count.Swap(int64(next))) },
+		p := startProcessors(ctx, 3, func(next int) int { return int(count.Swap(int64(next))) },
 			func() time.Duration { return time.Duration(cpuTime.Load()) })
 		expectCount := func(cause string, after time.Duration, expected int64) {
 			t.Helper()
@@ -36,6 +36,11 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		p.markBusy()
 		expectCount("mark", 0, 5)
 		expectCount("recent mark", busySampleInterval, 5)
+		p.markBusy()
+		cpuTime.Add(int64(busySampleInterval * 3))
+		expectCount("saturation", busySampleInterval, 9)
+		p.markBusy()
+		expectCount("mark after saturation", busySampleInterval, 9)
 		expectCount("old mark", busySampleInterval, 1)
 		cancel()
 		expectCount("stop", 0, 5)
