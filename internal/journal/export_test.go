@@ -15,6 +15,7 @@ const (
 	MaxUnsentBytes   = maxUnsentBytes
 	FullFileSize     = fullFileSize
 	ManifestName     = manifestName
+	PairingTimeout   = pairingTimeout
 )
 
 func (c *Client) FenceReplica(ctx context.Context, node row.NodeID, shard *catalog.Shard) (uint32, error) {

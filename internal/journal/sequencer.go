@@ -44,8 +44,19 @@ type sequencer struct {
 	buffer, storage []byte
 	batchCounts     batchCounts // of the latest append
 
+	pairing pairingPolicy
+	// waiting is the batch that waits for the next one, or nil. It has no offset yet.
+	waiting *offeredBatch
+	paired  condition // waiting or the local refusal changed
+
 	committedLength uint32
 	commit          condition // committedLength or the local refusal changed
+}
+
+// offeredBatch is an encoded batch with a valid header.
+type offeredBatch struct {
+	encoded []byte
+	header  row.BatchHeader
 }
 
 // follower is the sequencer's view of another replica.
@@ -97,19 +108,59 @@ func (s *sequencer) appendBatch(ctx context.Context, batch []byte, counts batchC
 		return 0, failure.Errorf(failure.Unavailable, "sequencer of shard %d cannot reach a quorum of replicas", r.id)
 	}
 	if len(batch) > 0 {
-		size := recordHeaderSize + len(batch)
-		s.growBufferLocked(size)
-		s.buffer = appendRecord(s.buffer, r.getPosition(r.accepted.getLength()), batch)
-		s.batchCounts = counts
-		if r.acceptLocked(r.accepted.appendEntry(r.id, header, size), s.buffer[len(s.buffer)-size:], int(counts[0])) {
-			r.store.log.startFlushing() // The followers alone can commit, so this call must not wait for the local disk.
-		}
-		for index := range s.followers {
-			s.startSenderLocked(&s.followers[index])
+		if err := s.offerBatchLocked(ctx, offeredBatch{batch, header}, counts); err != nil {
+			return 0, err
 		}
 	}
 	length = r.accepted.getLength()
 	return length, s.waitForCommitLocked(ctx, length)
+}
+
+// offerBatchLocked returns nil once batch has an offset. It may release the mutex meanwhile.
+func (s *sequencer) offerBatchLocked(ctx context.Context, batch offeredBatch, counts batchCounts) error {
+	shouldWait := s.pairing.recordArrival(s.local.store.log.lastShard.Load() != uint64(s.shard.ID))
+	if first := s.waiting; first != nil {
+		s.waiting = nil
+		s.paired.broadcast()
+		s.assignOffsetsLocked(counts, *first, batch)
+		return nil
+	}
+	// A node that stores other batches of the request would delay its sync for this one.
+	if shouldWait && slices.Max(counts[:]) <= 1 {
+		waiting := new(batch)
+		s.waiting = waiting
+		ctx, cancel := context.WithTimeout(ctx, pairingTimeout)
+		defer cancel()
+		_ = s.paired.wait(ctx, &s.local.mutex) // After the timeout, the batch goes alone.
+		isPaired := s.waiting != waiting
+		if s.pairing.recordWait(isPaired); isPaired {
+			return nil
+		}
+		if s.waiting = nil; s.local.refusal != nil {
+			return s.local.refusal
+		}
+	}
+	s.assignOffsetsLocked(counts, batch)
+	return nil
+}
+
+// assignOffsetsLocked starts to store and replicate batches as one run.
+func (s *sequencer) assignOffsetsLocked(counts batchCounts, batches ...offeredBatch) {
+	r := s.local
+	index, startByte := r.accepted, len(s.buffer)
+	for _, batch := range batches {
+		size := recordHeaderSize + len(batch.encoded)
+		s.growBufferLocked(size)
+		s.buffer = appendRecord(s.buffer, r.getPosition(index.getLength()), batch.encoded)
+		index = index.appendEntry(r.id, batch.header, size)
+	}
+	s.batchCounts = counts
+	if r.acceptLocked(index, s.buffer[startByte:], int(counts[0])) {
+		r.store.log.startFlushing() // The followers alone can commit, so this call must not wait for the local disk.
+	}
+	for index := range s.followers {
+		s.startSenderLocked(&s.followers[index])
+	}
 }
 
 // getTail returns the prefix of all assigned offsets. The committed length would be too low for a frontier: it omits
@@ -165,6 +216,7 @@ func (s *sequencer) advanceCommitLocked() {
 func (s *sequencer) stopLocked() {
 	s.cancel()
 	s.releaseBufferLocked()
+	s.paired.broadcast()
 	s.commit.broadcast()
 }
 
