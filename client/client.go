@@ -12,7 +12,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -32,7 +31,6 @@ const (
 	maxBackoff            = 2 * time.Second
 	maxRetryAfter         = 30 * time.Second
 	maxErrorTextSize      = 512
-	maxPreallocatedSize   = 64 << 20
 )
 
 // Values of Error.Code.
@@ -82,6 +80,7 @@ type Client struct {
 	maxAttempts    int
 	attemptTimeout time.Duration
 	addressIndex   atomic.Int64
+	bodies         bodyReader
 	// decoder is nil unless the client accepts compressed pages.
 	decoder *zstd.Decoder
 }
@@ -238,7 +237,7 @@ func (c *Client) sendOnce(ctx context.Context, address string, r request) ([]byt
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := readBody(response)
+	body, err := c.bodies.readBody(response)
 	if err == nil && c.decoder != nil && response.Header.Get("Content-Encoding") == "zstd" {
 		body, err = c.decoder.DecodeAll(body, nil)
 	}
@@ -249,15 +248,6 @@ func (c *Client) sendOnce(ctx context.Context, address string, r request) ([]byt
 		return nil, parseError(response, body)
 	}
 	return body, nil
-}
-
-func readBody(response *http.Response) ([]byte, error) {
-	if response.ContentLength <= 0 || response.ContentLength > maxPreallocatedSize {
-		return io.ReadAll(response.Body)
-	}
-	body := make([]byte, response.ContentLength)
-	_, err := io.ReadFull(response.Body, body)
-	return body, err
 }
 
 func parseError(response *http.Response, body []byte) *Error {

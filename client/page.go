@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // Page is one response to a query.
@@ -76,10 +80,13 @@ func (p *Page) DecodeRows() ([]Row, error) {
 	return rows, nil
 }
 
+// pageOptions makes jsonv2, which is several times as fast as encoding/json, accept the same text.
+var pageOptions = jsonv2.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsonv1.FormatDurationAsNano(true))
+
 func parsePage(body []byte) (*Page, error) {
 	lines, envelope := splitRowLines(body)
 	page := new(Page)
-	if err := json.Unmarshal(envelope, page); err != nil {
+	if err := jsonv2.Unmarshal(envelope, page, pageOptions); err != nil {
 		return nil, fmt.Errorf("decode page: %w", err)
 	}
 	if page.Lines == nil { // Any other JSON object would pass for an empty result.
@@ -110,6 +117,9 @@ func splitRowLines(body []byte) (lines []json.RawMessage, envelope []byte) {
 		line, rest, _ = bytes.Cut(rest, []byte("\n"))
 		line = bytes.TrimSuffix(line, []byte(","))
 		ok = bytes.HasPrefix(line, []byte("{")) && bytes.HasSuffix(line, []byte("}"))
+		if lines == nil {
+			lines = make([]json.RawMessage, 0, min(MaxLimit, 1+(len(rest)+len(rest)/4)/(len(line)+1)))
+		}
 		lines = append(lines, slices.Clip(line))
 	}
 	return nil, body

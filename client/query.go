@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 )
 
@@ -73,6 +74,7 @@ func (c *Client) requestPage(ctx context.Context, path string, parameters any) (
 	if err != nil {
 		return nil, err
 	}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { c.bodies.prepareBuffer() }})
 	body, err = c.send(ctx, request{http.MethodPost, path, http.Header{"Content-Type": {"application/json"}}, body})
 	if err != nil {
 		return nil, err

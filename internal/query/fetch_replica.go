@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/bufferpool"
 	"github.com/tovana/tollway/internal/row"
@@ -10,9 +9,10 @@ import (
 )
 
 const (
-	// Rows go to buffers of expectedRowBytes for each of a worker's share, up to maxBufferBytes. A buffer is full once less than
-	// rowHeadroom is left.
+	// A worker's buffers have minBufferBytes, or 8 or 64 times as many. So few sizes keep their pools filled. A buffer is
+	// full once less than rowHeadroom is left.
 	expectedRowBytes = 1024
+	minBufferBytes   = 8 << 10
 	maxBufferBytes   = 512 << 10
 	rowHeadroom      = 2 << 10
 )
@@ -24,58 +24,34 @@ func (r *replica) handleFetch(ctx context.Context, request *fetchRequest) (*fetc
 	}
 	defer s.close()
 	s.isParallel = request.Options.IsParallel
-	rows, steps := s.renderKeys(ctx, s.openAll(ctx), request.Keys, request.Options)
+	own := s.openAll(ctx)
+	rows, steps := s.renderKeys(ctx, own, s.countIdleCores(), request.Keys, request.Options.MaxBytes)
 	for _, step := range steps {
 		if step.err != nil {
 			s.recordFailure(step.source, step.err)
 		}
 	}
-	return &fetchResponse{rows, s.failures}, nil
+	return &fetchResponse{rowList{rows, own.buffers, request.Options.IsCompressed}, s.failures}, nil
 }
 
-// renderMatches returns the rows of matches. It omits those of a source that fails, so that a fetch reads them.
-func (s *session) renderMatches(ctx context.Context, own *worker, matches []segment.Match, options replicaOptions) rowList {
-	// offsets holds, for each source, the index of its next row among the rows of all sources.
-	offsets := make([]int, len(s.names)+1)
-	for _, match := range matches {
-		offsets[match.Source+1]++
-	}
-	allKeys, keys := make(keyList, len(matches)), make([]keyList, len(s.names))
-	for index := range keys {
-		offsets[index+1] += offsets[index]
-		keys[index] = allKeys[offsets[index]:offsets[index]]
-	}
-	for _, match := range matches {
-		keys[match.Source] = append(keys[match.Source], match.Key)
-	}
-	list, _ := s.renderKeys(ctx, own, keys, options)
-	ordered := make([][]byte, len(matches))
-	for index, match := range matches {
-		ordered[index] = list.rows[offsets[match.Source]]
-		offsets[match.Source]++
-	}
-	list.rows = ordered
-	return list
-}
-
-// renderStep writes the JSON of some keys of one source to rows, which parallels them.
-type renderStep struct {
+// fetchStep writes the JSON of some keys of one source to rows, which parallels them.
+type fetchStep struct {
 	source int
 	keys   []row.Key
 	rows   [][]byte
 	err    error
 }
 
-// renderKeys returns the rows of keys, which parallels the sources, one source after the other.
-func (s *session) renderKeys(ctx context.Context, own *worker, keys []keyList, options replicaOptions) (rowList, []renderStep) {
+// renderKeys returns the rows of keys, which parallels the sources, one source after the other. Their memory is in
+// own.buffers.
+func (s *session) renderKeys(ctx context.Context, own *worker, helperCount int, keys []keyList, maxBytes int) ([][]byte, []fetchStep) {
 	keyCount := 0
 	for _, sourceKeys := range keys {
 		keyCount += len(sourceKeys)
 	}
-	list := rowList{rows: make([][]byte, keyCount), isCompressed: options.IsCompressed}
-	helperCount := s.countIdleCores()
-	var steps []renderStep
-	rows := list.rows
+	allRows := make([][]byte, keyCount)
+	var steps []fetchStep
+	rows := allRows
 	for index, rest := range keys {
 		for len(rest) > 0 {
 			count := len(rest)
@@ -83,28 +59,25 @@ func (s *session) renderKeys(ctx context.Context, own *worker, keys []keyList, o
 				if helperCount > 0 {
 					count = segment.CountBlockKeys(own.sources[index], rest)
 				}
-				steps = append(steps, renderStep{source: index, keys: rest[:count], rows: rows[:count]})
+				steps = append(steps, fetchStep{source: index, keys: rest[:count], rows: rows[:count]})
 			}
 			rest, rows = rest[count:], rows[count:]
 		}
 	}
-	bufferSize := min(maxBufferBytes, keyCount*expectedRowBytes/(1+helperCount)+rowHeadroom)
-	var byteCount atomic.Int64
+	expectedSize := keyCount * expectedRowBytes / (1 + min(helperCount, len(steps)/2))
 	render := func(w *worker, index int) bool {
 		step, rowIndex := &steps[index], 0
-		text := w.reserveRow(bufferSize)
+		text := w.reserveRow(expectedSize)
 		step.err = segment.FetchPage(w.sources[step.source], step.keys, s.names[step.source].Group, &text, w.task.Yield, func() bool {
 			step.rows[rowIndex], rowIndex = w.commitRow(text), rowIndex+1
-			isBelowLimit := byteCount.Add(int64(len(text))) <= int64(options.MaxBytes)
-			text = w.reserveRow(bufferSize)
+			isBelowLimit := s.renderedBytes.Add(int64(len(text))) <= int64(maxBytes)
+			text = w.reserveRow(expectedSize)
 			return isBelowLimit
 		})
-		return byteCount.Load() <= int64(options.MaxBytes) && ctx.Err() == nil
+		return s.renderedBytes.Load() <= int64(maxBytes) && ctx.Err() == nil
 	}
-	for _, w := range s.runSteps(ctx, own, helperCount, len(steps), render) {
-		list.buffers = append(list.buffers, w.buffers...)
-	}
-	return list, steps
+	s.runSteps(ctx, own, helperCount, len(steps), render)
+	return allRows, steps
 }
 
 // rowBuffers holds rendered rows in pooled memory that never moves.
@@ -115,8 +88,12 @@ type rowBuffers struct {
 }
 
 // reserveRow returns the empty slice to which the next row is appended.
-func (b *rowBuffers) reserveRow(bufferSize int) []byte {
+func (b *rowBuffers) reserveRow(expectedSize int) []byte {
 	if cap(b.free) < rowHeadroom {
+		bufferSize := minBufferBytes
+		for bufferSize < maxBufferBytes && 4*bufferSize < expectedSize {
+			bufferSize *= 8
+		}
 		b.free = bufferpool.Get(bufferSize)[:0]
 		b.buffers = append(b.buffers, b.free)
 	}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const (
 	maxHelperCount = 7
 	// minPreparedStepCount is the number of steps from which prompt helpers are worth the CPU time that they cost a quiet node.
 	minPreparedStepCount = 6
+	// partsPerYield parts take about 200 µs to open if none is open yet.
+	partsPerYield = 8
 )
 
 // replica answers coordinators' scans and fetches from the node's own files.
@@ -50,7 +53,8 @@ type session struct {
 	handles  []*store.Handle
 	failures sourceFailures
 	// isParallel lets the session use idle cores.
-	isParallel bool
+	isParallel    bool
+	renderedBytes atomic.Int64
 }
 
 func (r *replica) startSession(ctx context.Context, class schedule.Class, names []sourceName) (*session, error) {
@@ -77,7 +81,9 @@ func (s *session) open(ctx context.Context, index int) (opened segment.Source) {
 			s.handles, opened = append(s.handles, handle), handle.Part
 		}
 	}
-	s.task.Yield()
+	if name.Info == nil || len(s.handles)%partsPerYield == 0 {
+		s.task.Yield()
+	}
 	if err != nil {
 		s.failures[index] = err.Error()
 		return nil
@@ -118,27 +124,32 @@ func (s *session) countIdleCores() int {
 }
 
 // runSteps calls step with the indexes from 0 to stepCount-1, in order, until a call returns false. own shares the
-// steps with up to helperCount helpers, so calls can overlap. It returns all workers.
-func (s *session) runSteps(ctx context.Context, own *worker, helperCount, stepCount int, step func(w *worker, index int) bool) []*worker {
+// steps with up to helperCount helpers, so calls can overlap.
+func (s *session) runSteps(ctx context.Context, own *worker, helperCount, stepCount int, step func(w *worker, index int) bool) {
 	var startedCount atomic.Int64
-	work := func(w *worker) {
+	s.runWorkers(ctx, own, helperCount, stepCount, func(w *worker) {
 		for index := int(startedCount.Add(1) - 1); index < stepCount; index = int(startedCount.Add(1) - 1) {
 			if !step(w, index) {
 				startedCount.Store(int64(stepCount))
 			}
 		}
-	}
-	workers := make([]*worker, 1+min(helperCount, stepCount/2))
-	if workers[0] = own; len(workers) == 1 {
+	})
+}
+
+// runWorkers calls work with own, and at the same time with as many of helperCount helpers as stepCount justifies. own
+// gets their buffers.
+func (s *session) runWorkers(ctx context.Context, own *worker, helperCount, stepCount int, work func(w *worker)) {
+	workers := make([]*worker, min(helperCount, stepCount/2))
+	if len(workers) == 0 {
 		work(own)
-		return workers
+		return
 	}
 	if stepCount >= minPreparedStepCount {
 		s.store.Pool.PrepareParallelWork()
 	}
 	slotCtx, cancel := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
-	for index := 1; index < len(workers); index++ {
+	for index := range workers {
 		helpers.Go(func() {
 			if task, err := s.store.Pool.Start(slotCtx, s.class); err == nil {
 				defer task.Finish()
@@ -148,10 +159,15 @@ func (s *session) runSteps(ctx context.Context, own *worker, helperCount, stepCo
 			}
 		})
 	}
+	runtime.Gosched() // Another thread would take the last helper only after the timer slack.
 	work(own)
 	cancel()
 	_ = own.task.Block(func() error { helpers.Wait(); return nil }) // A helper may need this slot to finish.
-	return slices.DeleteFunc(workers, func(w *worker) bool { return w == nil })
+	for _, helper := range workers {
+		if helper != nil {
+			own.buffers = append(own.buffers, helper.buffers...)
+		}
+	}
 }
 
 // newHelper returns a worker with the sources of own, or nil if one fails to open. A journal's prefix is bound to the

@@ -4,23 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
 	"github.com/tovana/tollway/internal/failure"
+	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment"
 )
 
-const (
-	// A scan reads its first serialBlockCount blocks alone, which fills a dense page. It shares the blocks up to
-	// maxParallelBlockCount with idle cores. Beyond that it is a long scan, and keeps to one core.
-	serialBlockCount      = 2
-	maxParallelBlockCount = 256
-	// minStepBlockCount and minStepSourceCount keep a step longer than the wake-up of a thread.
-	minStepBlockCount  = 2
-	minStepSourceCount = 4
-)
+// minStepSourceCount keeps a step longer than the wake-up of a thread.
+const minStepSourceCount = 4
 
 func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanResponse, error) {
 	if request.IsRefusable && r.store.Pool.IsCongested() {
@@ -38,27 +33,21 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	}
 	defer s.close()
 	s.isParallel = request.Options.IsParallel
-	scan := &scanJob{s, s.openAll(ctx), deadline, segment.ScanRequest{
-		Filter: expression, Snapshot: &selected.Snapshot, Range: selected.Range, Descending: request.Descending, Limit: request.Limit,
-	}}
-	if !s.isParallel { // The query is dense, so one scan fills the buffer.
-		scan.request.Buffer = make([]segment.Match, request.Limit)
-	}
+	scan := &scanJob{session: s, scanRequest: request, own: s.openAll(ctx), expression: expression, deadline: deadline}
 	run := scan.runByRange
 	if segment.IsLookup(expression) {
 		run = scan.runBySource
 	}
 	for ctx.Err() == nil {
-		result, err := run(ctx)
+		steps := run(ctx)
+		result, err := scan.mergeSteps(steps)
 		if failed, ok := errors.AsType[*segment.SourceError](err); ok {
 			s.recordFailure(failed.Index, failed.Err)
 			scan.own.sources[failed.Index] = nil
 			continue
 		}
-		var rows rowList
-		if rowCount := min(len(result.Matches), request.RowCount); rowCount > 0 && len(result.Matches) >= request.MinMatchCount {
-			rows = s.renderMatches(ctx, scan.own, result.Matches[:rowCount], request.Options)
-		}
+		rows := rowList{rows: scan.collectRows(ctx, result.Matches, steps), isCompressed: request.Options.IsCompressed}
+		rows.buffers = scan.own.buffers
 		return &scanResponse{result.Matches, result.Remaining, result.Stats, s.failures, s.task.IsStarved(), rows}, err
 	}
 	return nil, ctx.Err()
@@ -67,104 +56,72 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 // scanJob is the scan of one request. The source indexes in its results and errors are those of the request.
 type scanJob struct {
 	*session
-	own      *worker
-	deadline time.Time
-	request  segment.ScanRequest
+	*scanRequest
+	own        *worker
+	expression *filter.Expression
+	deadline   time.Time
+	// renderedCount counts the matches that steps have offered to render.
+	renderedCount atomic.Int64
 }
 
 // scanStep is the scan of a range in every stride-th source from first on.
 type scanStep struct {
-	keys          row.Range
-	first, stride int
+	keys                 row.Range
+	first, stride, limit int
+	// A blockQueue sets these. expectedCount estimates the matches.
+	blockCount, expectedCount int
+	earlier                   segment.Density
+
+	result segment.ScanResult
+	err    error
+	// rows holds the JSON of the leading matches.
+	rows [][]byte
 }
 
 // runBySource divides the sources among the idle cores. It suits a filter that rules out nearly all blocks.
-func (j *scanJob) runBySource(ctx context.Context) (segment.ScanResult, error) {
-	steps := make([]scanStep, max(1, min(j.countSteps(), len(j.names)/minStepSourceCount)))
-	for index := range steps {
-		steps[index] = scanStep{j.request.Range, index, len(steps)}
-	}
-	var result segment.ScanResult
-	err := j.addSteps(ctx, &result, steps)
-	return result, err
-}
-
-// runByRange scans in waves, each as long as the density of the matches so far predicts, and divides each wave's
-// blocks among the idle cores.
-func (j *scanJob) runByRange(ctx context.Context) (segment.ScanResult, error) {
-	result, descending := segment.ScanResult{Remaining: j.request.Range}, j.request.Descending
-	var bounds []row.Key
-	if j.countIdleCores() > 0 {
-		bounds = segment.ListBlockBounds(j.own.sources, j.request.Range, descending, maxParallelBlockCount)
-	}
-	// isLast is set if bounds lists every block of the range, so that the last wave can extend to its end.
-	isLast := len(bounds) < maxParallelBlockCount
-	for passedCount, waveCount := 0, serialBlockCount; ; {
-		waveCount = min(waveCount, len(bounds)-passedCount)
-		steps, rest := make([]scanStep, max(1, min(j.countSteps(), waveCount/minStepBlockCount))), result.Remaining
-		for index := range steps {
-			keys := rest
-			if end := passedCount + (index+1)*waveCount/len(steps); end < len(bounds) || waveCount > 0 && !isLast {
-				keys = stopAt(rest, bounds[end-1], descending)
-			}
-			steps[index], rest = scanStep{keys, 0, 1}, skipRange(rest, keys, descending)
+func (j *scanJob) runBySource(ctx context.Context) []*scanStep {
+	helperCount := j.countIdleCores()
+	steps := make([]*scanStep, max(1, min(2*helperCount+1, len(j.names)/minStepSourceCount))) // Two for each core even out their loads.
+	j.runSteps(ctx, j.own, helperCount, len(steps), func(w *worker, index int) bool {
+		steps[index] = &scanStep{keys: j.Selection.Range, first: index, stride: len(steps), limit: j.Limit}
+		if j.runStep(ctx, w, steps[index]); len(steps) > 1 {
+			j.renderStep(ctx, w, steps[index])
 		}
-		err := j.addSteps(ctx, &result, steps)
-		if err != nil || rest.IsEmpty() || result.Remaining != rest || len(result.Matches) >= j.request.Limit {
-			return result, err
-		}
-		passedCount += waveCount
-		waveCount = 1 + int(float64(passedCount)*min(roundGrowth, estimateGrowth(len(result.Matches), j.request.Limit-len(result.Matches))))
-	}
-}
-
-// countSteps returns two steps for each core that could take part, which evens out their loads.
-func (j *scanJob) countSteps() int {
-	if idleCount := j.countIdleCores(); idleCount > 0 {
-		return 2 * (idleCount + 1)
-	}
-	return 1
-}
-
-// addSteps runs steps, which start where result ends and are in scan order, and extends result as far as they leave
-// no gap.
-func (j *scanJob) addSteps(ctx context.Context, result *segment.ScanResult, steps []scanStep) error {
-	descending, missingCount := j.request.Descending, j.request.Limit-len(result.Matches)
-	results, errs := make([]segment.ScanResult, len(steps)), make([]error, len(steps))
-	for index, step := range steps {
-		results[index].Remaining = step.keys
-	}
-	var foundCount atomic.Int64
-	j.runSteps(ctx, j.own, j.countIdleCores(), len(steps), func(w *worker, index int) bool {
-		results[index], errs[index] = j.runStep(ctx, w, steps[index], missingCount)
-		isFinal := foundCount.Add(int64(len(results[index].Matches))) >= int64(missingCount) || !results[index].Remaining.IsEmpty()
-		return !isFinal || steps[index].stride > 1 // Other sources can have earlier matches.
+		return true
 	})
-	if err := errors.Join(errs...); err != nil {
-		return err
-	}
-	scanned := stopAt(j.request.Range, getEnd(steps[len(steps)-1].keys, descending), descending)
-	for _, stepResult := range results {
-		scanned = excludeRemaining(scanned, stepResult.Remaining, descending)
-		if result.Add(stepResult.Stats); result.Matches == nil {
-			result.Matches = stepResult.Matches
-		} else {
-			result.Matches = append(result.Matches, stepResult.Matches...)
-		}
-	}
-	if result.Remaining = skipRange(j.request.Range, scanned, descending); len(steps) > 1 {
-		result.Matches = slices.DeleteFunc(result.Matches, func(match segment.Match) bool { return !scanned.Contains(match.Key) })
-		slices.SortFunc(result.Matches, func(a, b segment.Match) int {
-			if descending {
-				return b.Key.Compare(a.Key)
-			}
-			return a.Key.Compare(b.Key)
-		})
-	}
-	return nil
+	return steps
 }
 
-func (j *scanJob) runStep(ctx context.Context, w *worker, step scanStep, limit int) (segment.ScanResult, error) {
+// runByRange scans the first blocks alone, shares the next with the idle cores, and scans the rest alone.
+func (j *scanJob) runByRange(ctx context.Context) []*scanStep {
+	queue := &blockQueue{descending: j.Descending, limit: j.Limit, workerCount: 1 + j.countIdleCores(), rest: j.Selection.Range}
+	if queue.workerCount > 1 {
+		queue.bounds = segment.ListBlockBounds(j.own.sources, queue.rest, j.Descending, maxParallelBlockCount)
+	}
+	first := queue.claimStep()
+	if !j.isParallel { // The query is dense, so one scan fills the buffer.
+		first.expectedCount = j.Limit
+	}
+	if j.runStep(ctx, j.own, first); !queue.finishStep(first) {
+		return queue.steps
+	}
+	j.runWorkers(ctx, j.own, j.countIdleCores(), len(queue.bounds)/minStepBlockCount, func(w *worker) {
+		if w == j.own {
+			j.renderStep(ctx, w, first)
+		}
+		for step := queue.claimStep(); step != nil; step = queue.claimStep() {
+			j.runStep(ctx, w, step)
+			queue.finishStep(step)
+			j.renderStep(ctx, w, step)
+		}
+	})
+	if step := queue.claimRest(); step != nil {
+		j.runStep(ctx, j.own, step)
+	}
+	return queue.steps
+}
+
+func (j *scanJob) runStep(ctx context.Context, w *worker, step *scanStep) {
 	var sources []segment.Source
 	var indexes []int
 	for index := step.first; index < len(w.sources); index += step.stride {
@@ -172,16 +129,41 @@ func (j *scanJob) runStep(ctx context.Context, w *worker, step scanStep, limit i
 			sources, indexes = append(sources, w.sources[index]), append(indexes, index)
 		}
 	}
-	request := j.request
-	request.Range, request.Limit, request.Yield = step.keys, limit, w.task.Yield
-	// A scan that waited past its deadline still does enough work to be worth the round.
-	request.ShouldStop = func() bool { return ctx.Err() != nil || w.task.HasRunLong() && time.Now().After(j.deadline) }
-	result, err := segment.Scan(sources, request)
-	if failed, ok := errors.AsType[*segment.SourceError](err); ok {
+	step.result, step.err = segment.Scan(sources, segment.ScanRequest{
+		Filter: j.expression, Snapshot: &j.Selection.Snapshot, Range: step.keys, Descending: j.Descending, Limit: step.limit,
+		Buffer: make([]segment.Match, step.expectedCount), Yield: w.task.Yield, Earlier: step.earlier,
+		// A scan that waited past its deadline still does enough work to be worth the round.
+		ShouldStop: func() bool { return ctx.Err() != nil || w.task.HasRunLong() && time.Now().After(j.deadline) },
+	})
+	if failed, ok := errors.AsType[*segment.SourceError](step.err); ok {
 		failed.Index = indexes[failed.Index]
 	}
-	for index := range result.Matches {
-		result.Matches[index].Source = indexes[result.Matches[index].Source]
+	for index := range step.result.Matches {
+		step.result.Matches[index].Source = indexes[step.result.Matches[index].Source]
 	}
+}
+
+// mergeSteps returns the result of steps, which are in scan order, as far as they leave no gap.
+func (j *scanJob) mergeSteps(steps []*scanStep) (result segment.ScanResult, err error) {
+	scanned, matches := stopAt(j.Selection.Range, getEnd(steps[len(steps)-1].keys, j.Descending), j.Descending), make([][]segment.Match, len(steps))
+	for index, step := range steps {
+		scanned, matches[index], err = excludeRemaining(scanned, step.result.Remaining, j.Descending), step.result.Matches, errors.Join(err, step.err)
+		result.Add(step.result.Stats)
+	}
+	result.Remaining = skipRange(j.Selection.Range, scanned, j.Descending)
+	if result.Matches = matches[0]; len(steps) > 1 {
+		result.Matches = slices.Concat(matches...)
+	}
+	if steps[0].stride > 1 {
+		slices.SortStableFunc(result.Matches, j.compareMatches)
+	}
+	result.Matches = result.Matches[:sort.Search(len(result.Matches), func(index int) bool { return !scanned.Contains(result.Matches[index].Key) })]
 	return result, err
+}
+
+func (j *scanJob) compareMatches(a, b segment.Match) int {
+	if j.Descending {
+		return b.Key.Compare(a.Key)
+	}
+	return a.Key.Compare(b.Key)
 }

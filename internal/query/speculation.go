@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -88,6 +89,9 @@ func readLatestState[T any](
 				cancel()
 			}
 		}()
+		if runtime.GOMAXPROCS(0) == 1 {
+			runtime.Gosched() // The requests of the confirmation would otherwise wait for the read.
+		}
 		if result, err := read(speculationCtx, predicted); <-verdict {
 			return result, err
 		}

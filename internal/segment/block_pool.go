@@ -11,7 +11,7 @@ import (
 // New memory costs a page fault per 4 KiB, which is more than to decode a block into it. So a block is private at first:
 // one reader at a time owns it, and its memory is reused. It goes to the Cache when it is decoded for the
 // cachingDecodeCount-th time.
-const cachingDecodeCount = 3
+const cachingDecodeCount = 4
 
 // Limits of idleBlocks.
 const (

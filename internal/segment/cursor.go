@@ -56,7 +56,8 @@ type partScan struct {
 }
 
 func newPartScan(s *scanner) *partScan {
-	return &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: int(min(maxBlockRows, firstWindowRows+s.stats.RowsScanned/scannedRowsDivisor))}
+	windowRows := min(maxBlockRows, firstWindowRows+(s.Earlier.RowCount+s.stats.RowsScanned)/scannedRowsDivisor)
+	return &partScan{evaluator: evaluator{expression: s.Filter}, windowRows: int(windowRows)}
 }
 
 // indexRange is the half-open interval [start, end).

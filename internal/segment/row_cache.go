@@ -11,6 +11,9 @@ import (
 // all else.
 const maxRowCacheDivisor = 32
 
+// maxFirstCachedRows is the most rows of a block that its first fetch caches. More cost as much as to decode the block again.
+const maxFirstCachedRows = 8
+
 // rowCache holds the JSON of the rows that sparse fetches took from one part. Each saves the decoding of every column of
 // its block. It is safe for concurrent use.
 type rowCache struct {
@@ -22,7 +25,7 @@ type rowCache struct {
 // FetchPage is FetchJSON for the rows of a page. It caches those that are sparse in a part.
 func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yield func(), visit func() bool) error {
 	part, isPart := source.(*Part)
-	if !isPart || part.cache == nil || len(keys) == 0 || len(keys) > maxSparseMatches*part.countBlocksBetween(keys[0].Time, keys[len(keys)-1].Time) {
+	if !isPart || part.cache == nil || len(keys) == 0 || !part.isWorthCaching(keys) {
 		return FetchJSON(source, keys, group, dst, yield, visit)
 	}
 	key := cacheKey{contentHash: part.info.ContentHash, header: extent{size: uint32(group)}}
@@ -56,9 +59,11 @@ func FetchPage(source Source, keys []row.Key, group row.GroupID, dst *[]byte, yi
 	return nil
 }
 
-// countBlocksBetween returns the number of blocks from one time to another, which are in either order.
-func (p *Part) countBlocksBetween(firstTime, lastTime int64) int {
-	return p.findBlock(max(firstTime, lastTime)) - p.findBlock(min(firstTime, lastTime)) + 1
+// isWorthCaching reports whether the rows of keys are very sparse, or are sparse in blocks that an earlier query has read.
+func (p *Part) isWorthCaching(keys []row.Key) bool {
+	first, last := min(p.findBlock(keys[0].Time), len(p.blocks)-1), p.findBlock(keys[len(keys)-1].Time)
+	rowsPerBlock := len(keys) / (max(first-last, last-first) + 1)
+	return rowsPerBlock <= maxFirstCachedRows || rowsPerBlock <= maxSparseMatches && p.decodeCounts[first].Load() > 1
 }
 
 // getRows returns the text of each of keys, or nil.

@@ -28,11 +28,16 @@ type ScanRequest struct {
 	ShouldStop func() bool
 	// IsTransient makes the scan add no block of a part to its cache. It suits a scan that reads each block once.
 	IsTransient bool
+	// Earlier is what the scans before Range have found. It lets this one start with whole blocks.
+	Earlier Density
 	// Buffer, if its capacity suffices, is the memory of ScanResult.Matches.
 	Buffer []Match
 	// Yield is called after about every 200 µs of work, with no lock held.
 	Yield func()
 }
+
+// Density counts tested rows, and the matches among them.
+type Density struct{ RowCount, MatchCount int64 }
 
 // Match is one copy of a matching row.
 type Match struct {
@@ -150,7 +155,9 @@ func (s *scanner) addCursor(c cursor, minTime, maxTime int64) {
 }
 
 // isSparse reports whether so few rows have matched that the scan will probably pass whole blocks.
-func (s *scanner) isSparse() bool { return s.stats.RowsScanned >= sparseRatio*(s.matchCount+1) }
+func (s *scanner) isSparse() bool {
+	return s.Earlier.RowCount+s.stats.RowsScanned >= sparseRatio*(s.Earlier.MatchCount+s.matchCount+1)
+}
 
 func (s *scanner) getStartBound() row.Key {
 	if s.Descending {

@@ -74,7 +74,9 @@ func parseDuration(raw json.RawMessage) (duration time.Duration, isPresent bool,
 // timestamp is Unix nanoseconds, shown as RFC 3339 in UTC with nine fractional digits.
 type timestamp int64
 
-func (t timestamp) MarshalText() ([]byte, error) { return row.AppendTime(nil, int64(t)), nil }
+func (t timestamp) MarshalText() ([]byte, error) {
+	return row.AppendTime(make([]byte, 0, len(time.RFC3339Nano)), int64(t)), nil
+}
 
 // timeRange is the half-open interval [Start, End).
 type timeRange struct {
