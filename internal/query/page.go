@@ -35,7 +35,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 	page := &Page{Snapshot: x.encodeSnapshot(), Generation: x.cursor.FirstGeneration, Coverage: Coverage{Floor: x.floor, Groups: x.getGroups()}}
 	hits := make([]hit, 0, limit+1)
 	remaining := clampRange(start, x.floor)
-	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), map[sourceName]*source{}}
+	budget := roundBudget{max(uint64(roundGrowth*limit), uint64(budgetMargin*float64(x.cursor.PassedRows))), x.cursor.PassedRows > 0, map[sourceName]*source{}}
 	if x.hasLookupFilter() {
 		budget.rowCount, x.isLookup = maxRowBudget, true
 	}

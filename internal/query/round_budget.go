@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// roundGrowth is the least factor by which a round with almost no hits widens the next one.
+	// roundGrowth is the least factor by which a round widens the next one if the density of the hits is unknown or has misled.
 	roundGrowth  = 8
 	maxRowBudget = 1 << 56
 	// budgetMargin widens an estimate of the rows that fill a page, so that one round usually suffices.
@@ -20,6 +20,8 @@ const (
 // parallel, so a budget beyond the page's end or deadline is wasted work, and a smaller one costs more round trips.
 type roundBudget struct {
 	rowCount uint64
+	// isEstimate is set if rowCount follows from the hits of an earlier round or page.
+	isEstimate bool
 	// entered holds the sources of the page's rounds.
 	entered map[sourceName]*source
 }
@@ -47,7 +49,11 @@ type roundResult struct {
 func (b *roundBudget) grow(last roundResult) {
 	passedRows := b.countPassedRows(last.covered)
 	base := float64(max(b.rowCount, uint64(last.rowsScanned), passedRows))
-	growth := min(estimateGrowth(last.hitCount, last.missingCount), float64(last.timeLeft)/float64(max(1, last.duration)))
+	growth := estimateGrowth(last.hitCount, last.missingCount)
+	if b.isEstimate { // The estimate was too low, as it is where parts of late rows hold mostly rows of other times.
+		growth = max(growth, roundGrowth)
+	}
+	b.isEstimate, growth = true, min(growth, float64(last.timeLeft)/float64(max(1, last.duration)))
 	b.rowCount = uint64(min(maxRowBudget, base*max(1, growth)))
 }
 
