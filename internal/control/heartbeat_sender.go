@@ -37,7 +37,7 @@ func (m *Member) sendHeartbeats(ctx context.Context) {
 			continue
 		}
 		m.client.voters.Store(&reply.Voters)
-		m.throttledShare.Store(&reply.ThrottledShare)
+		m.receivedShedding.Store(&reply.Shedding)
 		// A generation that the previous reply named is overdue: the relay is stalled.
 		// A node that has just started is still receiving its first snapshot, which must not come from the leader.
 		if m.Current().Number > 0 {

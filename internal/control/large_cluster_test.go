@@ -90,7 +90,7 @@ func TestShardsLeaveSlowMachinesAndThenStay(t *testing.T) {
 		getUtilizations := func() []float64 {
 			utilizations := make([]float64, machineCount)
 			for id, load := range c.sumLoads().nodes {
-				utilizations[id%machineCount] += 0.06 * load / shardRowRate
+				utilizations[id%machineCount] += 0.0365 * load / shardRowRate
 			}
 			for machine := range 3 {
 				utilizations[machine] *= 2
@@ -144,10 +144,33 @@ func TestQueriesAreThrottledWhileCommitsAreSlowOnASaturatedMachine(t *testing.T)
 				c.recordHeartbeats(func(machine int) Health {
 					return Health{Commits: CommitCounts{Total: 100, Slow: phase.slowCount}, CPUUtilization: phase.utilization / float32(1+machine)}
 				})
-				c.updateThrottledShare()
+				c.updateShedding()
 			}
-			if share := *c.member.announcedShare.Load(); share < phase.minShare || share > phase.maxShare {
+			if share := c.member.announcedShedding.Load().ThrottledShare; share < phase.minShare || share > phase.maxShare {
 				t.Errorf("%s: throttled share is %.3f, expected %v to %v", phase.name, share, phase.minShare, phase.maxShare)
+			}
+		}
+	})
+}
+
+func TestReadsAvoidAFewSaturatedMachines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster(t)
+		for _, step := range []struct {
+			delay                                    time.Duration
+			saturatedMachineCount, expectedNodeCount int
+		}{{0, 0, 0}, {time.Second, 1, nodesPerMachine}, {diversionTime / 2, 0, nodesPerMachine}, {diversionTime / 2, 0, 0}, {time.Second, 6, 0}} {
+			time.Sleep(step.delay)
+			c.recordHeartbeats(func(machine int) Health {
+				if machine < step.saturatedMachineCount {
+					return Health{CPUUtilization: 0.95}
+				}
+				return Health{CPUUtilization: 0.85}
+			})
+			c.updateShedding()
+			nodes := c.member.announcedShedding.Load().SaturatedNodes
+			if len(nodes) != step.expectedNodeCount || slices.ContainsFunc(nodes, func(id row.NodeID) bool { return id%machineCount != 0 }) {
+				t.Errorf("saturated nodes are %v at %+v, expected only nodes of machine 0", nodes, step)
 			}
 		}
 	})

@@ -2,9 +2,9 @@ package control
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
+
+	"github.com/tovana/tollway/internal/row"
 )
 
 // A node of a large cluster sees too few appends to know their tail latency, and its queries load other machines than
@@ -12,12 +12,18 @@ import (
 // additive increase and multiplicative decrease of the rest. See journal/overload.md.
 const (
 	sheddingInterval = 500 * time.Millisecond
-	// Intake is starved if over maxSlowCommitShare of the commits are slow while a machine is above maxUtilization.
+	// Intake is starved if over maxSlowCommitShare of the commits are slow while a machine is above busyUtilization.
 	// Fewer queries would not help a cluster whose disks are always slow.
 	maxSlowCommitShare = 0.02
-	maxUtilization     = 0.8
+	busyUtilization    = 0.8
 	admissionDecrease  = 0.85
 	admissionIncrease  = 0.025
+	// SaturatedUtilization is the CPU utilization above which a machine has no idle core.
+	SaturatedUtilization = 0.9
+	// Reads avoid a saturated machine for diversionTime. If over maxDivertedShare of the nodes are saturated, that would
+	// only move the overload to colder caches.
+	diversionTime    = 10 * time.Second
+	maxDivertedShare = 0.2
 )
 
 // CommitCounts counts the batches whose commit has ended, and those among them that took longer than promised.
@@ -26,26 +32,39 @@ type CommitCounts struct {
 	Total, Slow int64
 }
 
-// GetThrottledShare returns the share of new queries that the leader last asked the nodes to throttle.
-func (m *Member) GetThrottledShare() float64 { return *cmp.Or(m.throttledShare.Load(), new(0.0)) }
+// Shedding is the leader's instruction on which queries to throttle or divert.
+type Shedding struct {
+	// ThrottledShare is the share of new queries that a node throttles.
+	ThrottledShare float64 `cbor:",omitempty"`
+	// SaturatedNodes, which is sorted, lists the nodes whose sources a coordinator reads from the next replica.
+	SaturatedNodes []row.NodeID `cbor:",omitempty"`
+}
 
-// updateThrottledShare sets the share that the leader's replies to heartbeats carry.
-func (s *scheduler) updateThrottledShare() {
-	if time.Since(s.throttledAt) < sheddingInterval {
+// GetShedding returns the instruction in the leader's last reply to a heartbeat.
+func (m *Member) GetShedding() Shedding { return *cmp.Or(m.receivedShedding.Load(), new(Shedding)) }
+
+// updateShedding sets the instruction that the leader's replies carry.
+func (s *scheduler) updateShedding() {
+	if time.Since(s.shedAt) < sheddingInterval {
 		return
 	}
-	s.throttledAt = time.Now()
-	commits := s.member.heartbeats.takeCommitCounts()
-	if s.generation.IsLarge() && float64(commits.Slow) > maxSlowCommitShare*float64(commits.Total) && s.hasSaturatedMachine() {
+	s.shedAt = time.Now()
+	commits, next, isBusy := s.member.heartbeats.takeCommitCounts(), Shedding{}, false
+	for _, node := range s.generation.Nodes {
+		if entry := s.heartbeats.get(node); s.generation.IsLarge() && s.isHeard(node, maxSuspicionTimeout) {
+			if isBusy = isBusy || entry.Health.CPUUtilization > busyUtilization; time.Since(entry.saturatedAt) < diversionTime {
+				next.SaturatedNodes = append(next.SaturatedNodes, node.ID)
+			}
+		}
+	}
+	if float64(len(next.SaturatedNodes)) > maxDivertedShare*float64(len(s.generation.Nodes)) {
+		next.SaturatedNodes = nil
+	}
+	if isBusy && float64(commits.Slow) > maxSlowCommitShare*float64(commits.Total) {
 		s.throttledShare = 1 - (1-s.throttledShare)*admissionDecrease
 	} else {
 		s.throttledShare = max(0, s.throttledShare-admissionIncrease)
 	}
-	s.member.announcedShare.Store(new(s.throttledShare))
-}
-
-func (s *scheduler) hasSaturatedMachine() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.heartbeats)), func(entry *heartbeatEntry) bool {
-		return entry.Health.CPUUtilization > maxUtilization && time.Since(entry.receivedAt) < maxSuspicionTimeout
-	})
+	next.ThrottledShare = s.throttledShare
+	s.member.announcedShedding.Store(&next)
 }

@@ -56,10 +56,10 @@ type Member struct {
 	heartbeats heartbeatTable
 	self       atomic.Pointer[catalog.Replica]
 	getHealth  atomic.Pointer[func() Health]
-	// throttledShare is from the leader's last reply. announcedShare is what this node replies while it leads.
-	throttledShare, announcedShare atomic.Pointer[float64]
-	cancel                         context.CancelFunc
-	goroutines                     sync.WaitGroup
+	// receivedShedding is from the leader's last reply. announcedShedding is what this node replies while it leads.
+	receivedShedding, announcedShedding atomic.Pointer[Shedding]
+	cancel                              context.CancelFunc
+	goroutines                          sync.WaitGroup
 
 	relayedHeartbeats batcher[*heartbeat, *heartbeatReply]
 	reads             batcher[struct{}, *uint64]
@@ -81,7 +81,7 @@ func StartMember(config Config) (*Member, error) {
 		config: config, voter: voter, client: newLeaderClient(config.Endpoint, config.Feed, config.Seeds), cancel: cancel,
 	}
 	member.self.Store(&catalog.Replica{})
-	member.announcedShare.Store(new(0.0))
+	member.announcedShedding.Store(new(Shedding))
 	member.SetHealthSource(func() Health { return Health{} })
 	member.registerHandlers()
 	member.goroutines.Go(func() { member.sendHeartbeats(ctx) })
@@ -195,7 +195,7 @@ func (m *Member) registerHandlers() {
 		for _, message := range *messages {
 			m.heartbeats.record(message, generation.LastShard)
 		}
-		return &heartbeatReply{generation.Number, endpoint.Address(), m.voter.GetStatus().Voters, *m.announcedShare.Load()}, nil
+		return &heartbeatReply{generation.Number, endpoint.Address(), m.voter.GetStatus().Voters, *m.announcedShedding.Load()}, nil
 	})
 	handleOnLeader(m, proposeMethod, func(ctx context.Context, edit *catalog.Edit) (*uint64, error) {
 		if _, err := m.WaitForNumber(ctx, 1); err != nil {

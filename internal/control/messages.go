@@ -70,8 +70,7 @@ type heartbeatReply struct {
 	Generation uint64
 	Leader     string
 	Voters     []string
-	// ThrottledShare is the share of new queries that the node throttles.
-	ThrottledShare float64 `cbor:",omitempty"`
+	Shedding
 }
 
 // Report is the part of the cluster's state that lives only in the leader's memory.

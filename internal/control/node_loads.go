@@ -5,8 +5,13 @@ import (
 	"github.com/tovana/tollway/internal/row"
 )
 
-// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
-const idleShardLoad = 20
+const (
+	// idleShardLoad is the load, in rows per second, that a shard without rows counts as.
+	idleShardLoad = 20
+	// Every query of a group calls each of its shards and copysets. So the nodes that serve queries also have
+	// queryLoadShare of the whole group's row rate, which stands in for its query rate.
+	queryLoadShare = 0.12
+)
 
 // nodeLoads sums the rows per second that active shards and copysets bring to each node and each failure domain.
 type nodeLoads struct {
@@ -37,9 +42,13 @@ func (s *scheduler) sumLoads() *nodeLoads {
 	loads := newNodeLoads(s.generation, s.corrections)
 	for index, group := range s.generation.Groups {
 		rowRate, active := s.getActivity(row.GroupID(index)).rowRate, s.activeCopysets[row.GroupID(index)]
-		loads.add(getPlacements(group), rowRate, 1)
+		placements := getPlacements(group)
+		for shardIndex, nodes := range placements {
+			loads.addShard(nodes, getShardLoad(shardIndex, len(placements), rowRate))
+		}
 		for _, copyset := range active {
 			loads.addToNodes(copyset.nodes, idleShardLoad+rowRate/float64(len(active)))
+			loads.addToNodes([]row.NodeID{s.generation.GetPartReader(copyset.nodes)}, queryLoadShare*rowRate)
 		}
 	}
 	return loads
@@ -50,19 +59,25 @@ func (l *nodeLoads) getCost(id row.NodeID) float64 {
 	return max(0, l.nodes[id]+l.domains[id].total/l.domains[id].nodeCount+l.corrections[id])
 }
 
-func (l *nodeLoads) add(placements [][]row.NodeID, rowRate, sign float64) {
-	for index, nodes := range placements {
-		l.addShard(nodes, index, len(placements), rowRate, sign)
+// shardLoad is what a shard brings to each of its nodes, and to each of its followers besides.
+type shardLoad struct{ intake, queries float64 }
+
+func getShardLoad(index, shardCount int, rowRate float64) shardLoad {
+	load := shardLoad{idleShardLoad, queryLoadShare * rowRate}
+	if primaryCount := max(1, shardCount-1); index < primaryCount {
+		load.intake += rowRate / float64(primaryCount)
 	}
+	return load
 }
 
-func (l *nodeLoads) addShard(nodes []row.NodeID, index, shardCount int, rowRate, sign float64) {
-	load := float64(idleShardLoad)
-	if primaryCount := max(1, shardCount-1); index < primaryCount {
-		load += rowRate / float64(primaryCount)
-	}
-	l.reads[nodes[min(1, len(nodes)-1)]] += max(sign, -0.5) * load
-	l.addToNodes(nodes, sign*load)
+func (l *nodeLoads) addShard(nodes []row.NodeID, load shardLoad) {
+	l.addToNodes(nodes[:1], load.intake)
+	l.addFollowers(nodes, load, 1)
+}
+
+func (l *nodeLoads) addFollowers(nodes []row.NodeID, load shardLoad, sign float64) {
+	l.reads[nodes[min(1, len(nodes)-1)]] += max(sign, -0.5) * load.intake
+	l.addToNodes(nodes[1:], sign*(load.intake+load.queries))
 }
 
 func (l *nodeLoads) addToNodes(nodes []row.NodeID, load float64) {

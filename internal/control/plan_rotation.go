@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,10 +17,6 @@ const (
 	shardRowRate = 60_000
 	// burstFactor is the multiple of shardRowRate at which a group gets more shards before its window ends.
 	burstFactor = 1.5
-	// keptPlacementDiscount makes a shard stay on its nodes unless others have clearly less load.
-	// In a large cluster, costs are mostly means over many nodes, which differ less.
-	keptPlacementDiscount      = 0.7
-	largeKeptPlacementDiscount = 0.9
 	// fenceDelay is the time that writers get to move to the next window before the previous one is fenced.
 	fenceDelay  = 400 * time.Millisecond
 	sealTimeout = 30 * time.Second
@@ -107,58 +102,6 @@ func sumPenalties[T any](replicas []T, getPenalty func(T) penalty) penalty {
 		total += getPenalty(replica)
 	}
 	return total
-}
-
-// placeShards chooses the nodes of a window's primary shards and of its hedge shard, each with its own sequencer,
-// adds them to loads, and returns the penalty of the worst.
-func (s *scheduler) placeShards(rowRate float64, previous [][]row.NodeID, loads *nodeLoads) (placements [][]row.NodeID, worst penalty) {
-	shardCount := s.getShardCount(rowRate)
-	var sequencers []row.NodeID
-	discount := keptPlacementDiscount
-	if s.generation.IsLarge() {
-		discount = largeKeptPlacementDiscount
-	}
-	for index := shardCount; index < len(previous); index++ {
-		loads.addShard(previous[index], index, len(previous), rowRate, -1)
-	}
-	for index := range shardCount {
-		if index < len(previous) {
-			loads.addShard(previous[index], index, len(previous), rowRate, -1)
-		}
-		getCost := func(id row.NodeID) float64 {
-			if index < len(previous) && slices.Contains(previous[index], id) {
-				return loads.getCost(id) * discount
-			}
-			return loads.getCost(id)
-		}
-		sequencer := s.chooseNode(sequencers, getCost)
-		if index > 0 && (sequencer == 0 || s.getPenalty(s.generation.GetNode(sequencer)) == unusable) {
-			break
-		}
-		nodes := []row.NodeID{sequencer}
-		for !s.isComplete(nodes) {
-			nodes = append(nodes, s.chooseNode(nodes, getCost))
-		}
-		// The first follower serves the queries, of the previous journal too, so two followers take turns.
-		if last := len(nodes) - 1; last > 1 && loads.reads[nodes[last]] < loads.reads[nodes[1]] && s.areHealthy(nodes[last:]) {
-			nodes[1], nodes[last] = nodes[last], nodes[1]
-		}
-		loads.addShard(nodes, index, shardCount, rowRate, 1)
-		sequencers, placements = append(sequencers, sequencer), append(placements, nodes)
-		worst = max(worst, sumPenalties(nodes, func(id row.NodeID) penalty { return s.getPenalty(s.generation.GetNode(id)) }))
-	}
-	return placements, worst
-}
-
-// getPlacements returns the nodes of each shard of the group's active journal.
-func getPlacements(group *catalog.Group) (placements [][]row.NodeID) {
-	if len(group.Journals) == 0 {
-		return nil
-	}
-	for _, shard := range group.GetActiveJournal().Shards {
-		placements = append(placements, shard.GetNodes())
-	}
-	return placements
 }
 
 // startSeals seals the shards of every window that writers have left.

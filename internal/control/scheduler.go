@@ -23,9 +23,9 @@ type scheduler struct {
 	member    *Member
 	startedAt time.Time
 	// observed holds when each condition that planning asked about was first observed to hold.
-	observed, previouslyObserved                          map[any]time.Time
-	activities                                            atomic.Pointer[[]activity]
-	floorRaisedAt, rebalancedAt, correctedAt, throttledAt time.Time
+	observed, previouslyObserved                     map[any]time.Time
+	activities                                       atomic.Pointer[[]activity]
+	floorRaisedAt, rebalancedAt, correctedAt, shedAt time.Time
 	// recoveredAt holds when each recently suspected node was heard again, without a restart.
 	recoveredAt map[row.NodeID]time.Time
 	// majoritySilentAt is when most nodes of a large cluster were last overdue at once.
@@ -47,7 +47,7 @@ type scheduler struct {
 
 func newScheduler(member *Member) *scheduler {
 	return &scheduler{
-		member: member, startedAt: time.Now(), floorRaisedAt: time.Now(), throttledShare: member.GetThrottledShare(),
+		member: member, startedAt: time.Now(), floorRaisedAt: time.Now(), throttledShare: member.GetShedding().ThrottledShare,
 		recoveredAt: map[row.NodeID]time.Time{}, activeCopysets: map[row.GroupID][]activeCopyset{}, corrections: map[row.NodeID]float64{},
 	}
 }
@@ -100,7 +100,7 @@ func (s *scheduler) planRound(ctx context.Context) []catalog.Edit {
 	}
 	s.startSeals(ctx)
 	s.updateCorrections()
-	s.updateThrottledShare()
+	s.updateShedding()
 	return slices.Concat(
 		s.planNodeStates(), s.planRotations(), s.planRebalance(), s.planBuilds(), s.planRepairs(), s.planRetention(), s.planReclaim(),
 	)

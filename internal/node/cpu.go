@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tovana/tollway/internal/control"
 )
 
 const (
 	// Admission needs a prompt sample, and placement a steady one that costs an idle node little.
 	admissionSampleInterval = 500 * time.Millisecond
 	placementSampleInterval = 2 * time.Second
-	// saturatedUtilization is the utilization above which a machine has no idle core.
-	saturatedUtilization = 0.9
 )
 
 // cpuMonitor samples the machine's CPU times on demand.
@@ -26,7 +26,7 @@ type cpuMonitor struct {
 	idle, total, utilization float64
 }
 
-func (m *cpuMonitor) checkSaturation() bool { return m.getUtilization() > saturatedUtilization }
+func (m *cpuMonitor) checkSaturation() bool { return m.getUtilization() > control.SaturatedUtilization }
 
 // getUtilization returns the share of the machine's cores that was busy between the last two samples. It is always
 // 0 on a system without /proc.

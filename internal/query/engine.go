@@ -85,7 +85,7 @@ func (e *Engine) acceptQuery(ctx context.Context, query *Query) error {
 	if err := e.validateQuery(query); err != nil {
 		return err
 	}
-	if !e.IsIntakeStarved() && rand.Float64() >= e.Member.GetThrottledShare() {
+	if !e.IsIntakeStarved() && rand.Float64() >= e.Member.GetShedding().ThrottledShare {
 		return nil
 	}
 	return e.admission.throttleQuery(ctx, len(e.Member.Current().Nodes))

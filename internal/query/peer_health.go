@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,8 +49,9 @@ func (h *peerHealth) isUnresponsive(node row.NodeID) bool {
 	return h.failed.hasEventWithin(node, avoidanceTime)
 }
 
-func (h *peerHealth) isCongested(node row.NodeID) bool {
-	return h.congested.hasEventWithin(node, avoidanceTime)
+func (e *Engine) isCongested(node row.NodeID) bool {
+	_, isSaturated := slices.BinarySearch(e.Member.GetShedding().SaturatedNodes, node)
+	return isSaturated || e.congested.hasEventWithin(node, avoidanceTime)
 }
 
 func (h *peerHealth) stretchDelay(delay time.Duration) time.Duration {
