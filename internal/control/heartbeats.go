@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,4 +84,28 @@ func (v heartbeatView) get(node *catalog.Node) *heartbeatEntry {
 // getAnnouncementTimeout returns how long the oldest generation in a silent node's last heartbeat holds back reclaim.
 func getAnnouncementTimeout(generation *catalog.Generation) time.Duration {
 	return max(generation.Settings.PinTimeout, suspicionTimeout)
+}
+
+// getVoterHeartbeats returns the recent heartbeats of the voters, or nil if they are not a majority.
+func (s *scheduler) getVoterHeartbeats() (entries []*heartbeatEntry, voterCount int) {
+	voters := s.member.voter.GetStatus().Voters
+	for _, address := range voters {
+		if entry := s.heartbeats[address]; entry != nil && time.Since(entry.receivedAt) < suspicionTimeout {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) <= len(voters)/2 {
+		return nil, len(voters)
+	}
+	return entries, len(voters)
+}
+
+// getMedianClock returns the lower median of the clocks, which one wrong clock cannot move forward.
+func getMedianClock(entries []*heartbeatEntry) int64 {
+	clocks := make([]int64, len(entries))
+	for index, entry := range entries {
+		clocks[index] = entry.WallClock + int64(time.Since(entry.receivedAt))
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
 }
