@@ -56,6 +56,8 @@ type zoneFilter struct {
 	probeCount, zoneCount uint8
 	// isGrowing is set while a caller adds zones, and isFinal once the run can get no more.
 	isGrowing, isFinal bool
+	// unfilteredZones have too many tokens, and may hold any.
+	unfilteredZones zoneMask
 	// kindBits has the bit of each kind that occurs, and kinds the zones in which it does.
 	kindBits   uint32
 	kinds      [row.KindMap + 1]zoneMask
@@ -69,7 +71,7 @@ func (f *zoneFilter) getMask(token uint64, probe uint8) *zoneMask {
 
 // findZones returns the zones in which a value of the field may match predicate.
 func (f *zoneFilter) findZones(predicate *filter.Predicate, required *requiredTokens) zoneMask {
-	found := ^zoneMask(0) << f.zoneCount
+	found := allZones<<f.zoneCount | f.unfilteredZones
 	for kindBits := f.kindBits; kindBits != 0; kindBits &= kindBits - 1 {
 		kind := bits.TrailingZeros32(kindBits)
 		r, zones := &required[kind], f.kinds[kind]

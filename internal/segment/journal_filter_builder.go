@@ -10,6 +10,8 @@ import (
 const (
 	// recentTokenCount is the size of the direct-mapped table that drops repeated tokens of a zone.
 	recentTokenCount = 2048
+	// maxZoneTokens bounds the memory of a builder. It is about 6 kB of text per row.
+	maxZoneTokens = 1 << 16
 	// zoneOverhead is a zone's share of the memory of a zoneFilter besides its masks.
 	zoneOverhead = 2
 )
@@ -39,21 +41,29 @@ func (l *journalLoader) extendFilter(section *journalSection, runIndex int, filt
 	}
 	filters.mutex.Lock()
 	defer filters.mutex.Unlock()
-	if f.isGrowing = false; err != nil {
-		return false, err
+	if err == nil {
+		previousLength, start := len(f.masks), 0
+		builder.prepareFilter(f)
+		for _, end := range builder.zoneEnds {
+			f.addZone(builder.tokens[start:end])
+			filters.mutex.Unlock()
+			l.pacer.AddWork(10 * (end - start))
+			filters.mutex.Lock()
+			start = end
+		}
+		f.isFinal = runIndex < section.countFinalRuns()
+		l.index.derivedSize.Add(int64(zoneOverhead*len(builder.zoneEnds) + 8*(len(f.masks)-previousLength)))
 	}
-	previousLength := len(f.masks)
-	builder.addTo(f)
-	f.isFinal = runIndex < section.countFinalRuns()
-	l.index.derivedSize.Add(int64(zoneOverhead*len(builder.zoneEnds) + 8*(len(f.masks)-previousLength)))
-	return true, nil
+	f.isGrowing = false
+	return err == nil, err
 }
 
 // filterBuilder collects the tokens of some zones, because their number determines the size of the filter.
 type filterBuilder struct {
 	field fieldReader
-	// kinds is like that of zoneFilter, with the builder's first zone at bit 0.
-	kinds [row.KindMap + 1]zoneMask
+	// kinds and unfilteredZones are like those of zoneFilter, with the builder's first zone at bit 0.
+	kinds           [row.KindMap + 1]zoneMask
+	unfilteredZones zoneMask
 	// tokens holds those of each zone up to its element of zoneEnds.
 	tokens   []uint64
 	zoneEnds []int
@@ -65,7 +75,7 @@ type filterBuilder struct {
 var filterBuilderPool = sync.Pool{New: func() any { return new(filterBuilder) }}
 
 func (b *filterBuilder) reset(field filter.Field) {
-	b.tokens, b.zoneEnds = b.tokens[:0], b.zoneEnds[:0]
+	b.tokens, b.zoneEnds, b.unfilteredZones = b.tokens[:0], b.zoneEnds[:0], 0
 	b.field.setField(field)
 	clear(b.kinds[:])
 }
@@ -87,19 +97,19 @@ func (b *filterBuilder) addSlice(loader *journalLoader, slice *batchSlice) error
 			rows = rows[:1] // All have the same tokens.
 		}
 		for index := range rows {
-			r := &rows[index]
+			r, rowToken := &rows[index], len(b.tokens)
 			if index == 0 || r.originCode != rows[index-1].originCode {
 				shared := &order.shared[order.origins[r.originCode].sharedCode]
 				b.addRecord(b.field.getPositions(shared.shapeCode), shared.values)
 			}
-			if body == nil {
-				continue
-			}
 			if positions := b.field.getPositions(r.shapeCode); len(positions) > 0 {
 				b.addRecord(positions, r.getValues(body))
 			}
+			if loader.pacer.AddWork(10 + 15*(len(b.tokens)-rowToken)); len(b.tokens)-firstToken > maxZoneTokens {
+				b.tokens, b.unfilteredZones = b.tokens[:firstToken], b.unfilteredZones|1<<len(b.zoneEnds)
+				break
+			}
 		}
-		loader.pacer.AddWork(10*len(rows) + 15*(len(b.tokens)-firstToken))
 		b.finishZone(firstToken)
 	}
 	return nil
@@ -130,8 +140,8 @@ func (b *filterBuilder) finishZone(firstToken int) {
 	b.tokens, b.zoneEnds = tokens[:keptCount], append(b.zoneEnds, keptCount)
 }
 
-// addTo appends the builder's zones to f.
-func (b *filterBuilder) addTo(f *zoneFilter) {
+// prepareFilter gives f the size and the kinds for the builder's zones.
+func (b *filterBuilder) prepareFilter(f *zoneFilter) {
 	start, tokenCount := 0, 1
 	for _, end := range b.zoneEnds {
 		tokenCount, start = max(tokenCount, end-start), end
@@ -150,9 +160,5 @@ func (b *filterBuilder) addTo(f *zoneFilter) {
 			f.kinds[kind], f.kindBits = f.kinds[kind]|zones<<f.zoneCount, f.kindBits|1<<kind
 		}
 	}
-	start = 0
-	for _, end := range b.zoneEnds {
-		f.addZone(b.tokens[start:end])
-		start = end
-	}
+	f.unfilteredZones |= b.unfilteredZones << f.zoneCount
 }

@@ -11,6 +11,8 @@ const (
 	// timeSampleCount is the number of rows from which the time span of a section is estimated.
 	timeSampleCount = 512
 	expectedRowSize = 384
+	// maxLateBodySize bounds the values of a late run, which no cache evicts.
+	maxLateBodySize = 32 << 20
 )
 
 // separateLateRows copies the rows that are far older than the rest of a full section to its late run, and returns the
@@ -33,10 +35,13 @@ func (l *journalLoader) separateLateRows(sectionIndex int) (*journalSection, err
 		lateCount += len(lateRows)
 	}
 	if section.isWarm = true; 0 < lateCount && lateCount <= maxRunRows {
+		separated := section
+		separated.lateEndTime = endTime
 		var err error
-		section.lateEndTime = endTime
-		if size, err = l.buildLateRun(&section, groups, lateCount); err != nil {
+		if size, err = l.buildLateRun(&separated, groups, lateCount); err != nil {
 			return nil, err
+		} else if size > 0 {
+			section = separated
 		}
 	}
 	x := l.index
@@ -67,7 +72,7 @@ func findLateEndTime(groups []rowGroup, rowCount int) int64 {
 }
 
 // buildLateRun moves the late rows of groups, which parallels the slices of section, to its late run. It returns the memory
-// size of that.
+// size of that, or 0 if they are too large, and section is then invalid.
 func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup, lateCount int) (size int, err error) {
 	body := make([]byte, 0, lateCount*expectedRowSize)
 	var lateExtent journalExtent
@@ -82,7 +87,7 @@ func (l *journalLoader) buildLateRun(section *journalSection, groups []rowGroup,
 			lateExtent.addExtent(slice.getExtent(lateRows))
 			slice.journalExtent, rows = slice.getExtent(otherRows), append(rows, lateRows...)
 			group.rows = rows[firstRow:]
-			if body, err = l.moveValues(body, slice.batch, group.rows); err != nil {
+			if body, err = l.moveValues(body, slice.batch, group.rows); err != nil || len(body) > maxLateBodySize {
 				return 0, err
 			}
 			run.addExtent(slice.journalExtent)

@@ -125,3 +125,21 @@ func TestJournalScansMatchModelDuringWarming(t *testing.T) {
 		t.Error("the first section has no late run")
 	}
 }
+
+// The first zone has too many tokens for a filter, and its rows are too large for a late run.
+func TestJournalWithLargeLateRowsMatchesModel(t *testing.T) {
+	batches := newShard(zonesPerRun*runsPerSection+1, func(offset int, request *row.Request) {
+		_ = request.AddRow(0, int64(offset), newTextRecord(row.SectionTop, "body", "small"))
+		for rowIndex := 0; offset == 0 && rowIndex < 35; rowIndex++ {
+			_ = request.AddRow(0, -1<<40, newTextRecord(row.SectionTop, "body", fmt.Sprint(strings.Repeat("large_row ", 100_000), "w", rowIndex)))
+		}
+	})
+	model, index := buildModel(t, batches), NewJournalIndex(1, NewCache(1<<30))
+	requireNoError(t, index.Warm(uint32(len(batches)), newShardReader(batches), AppendFilterFields(nil, parseQuery(t, "word")), nil))
+	if size := index.GetMemorySize(); size > 1<<20 || !index.sections[0].isWarm {
+		t.Errorf("index has %d bytes, expected at most 1 MiB and a warm section", size)
+	}
+	for _, query := range []string{"w34", "small"} {
+		requireNoError(t, compareScan(t, []Source{getPrefix(t, index, batches, len(batches))}, ScanRequest{Filter: parseQuery(t, query), Range: row.FullRange()}, model))
+	}
+}
