@@ -47,3 +47,8 @@ version once per VM. The machines were nearly saturated, and the history was too
 - **A lock for each cached row** made a cold page with a word 18 to 45% slower, since its workers fetch in parallel. One lock per call won back 13 to 17%.
 - **Reusing a cursor's memory across runs** cut allocations by 17%, and showed no gain in time beyond the noise.
 - A third of a scan's remaining time goes to the unfinished last run, which is sorted again after each batch and remembers nothing.
+
+## Journals no longer use it
+
+They keep [a bit per row and predicate](busy-shard.md#second-design-zones) instead. With unique filters, a sparse scan of a journal fell from
+1,270 to 380 µs; with repeated ones, from 420 to 360. Parts still cache whole filters.
