@@ -56,7 +56,7 @@ func (x *execution) readPage(ctx context.Context, limit int) (*Page, error) {
 			break
 		}
 		budget.grow(roundResult{
-			x.getCoveredRange(start, remaining), page.Stats.RowsScanned, len(hits), limit - len(hits), time.Since(startTime), time.Until(x.deadline),
+			x.getCoveredRange(start, remaining), page.Stats, len(hits), limit - len(hits), time.Since(startTime), time.Until(x.deadline),
 		})
 	}
 	// Continuations are never refused, so this is what bounds the number of long scans in the cluster.

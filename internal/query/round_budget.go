@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/row"
+	"github.com/tovana/tollway/internal/segment"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	budgetMargin = 1.25
 	// minSampleSize is the number of hits from which their density is estimated.
 	minSampleSize = 16
+	// rowsPerSkippedBlock is a low estimate of the rows in a block that a filter has ruled out.
+	rowsPerSkippedBlock = 2048
 )
 
 // roundBudget decides how many rows the sources that a round enters can hold. Every source of a round is scanned in
@@ -38,9 +41,9 @@ func (b *roundBudget) countPassedRows(covered row.Range) (rowCount uint64) {
 
 // roundResult describes a round that left its page unfilled.
 type roundResult struct {
-	// covered, rowsScanned and hitCount are totals of the page.
+	// covered, stats and hitCount are totals of the page.
 	covered                row.Range
-	rowsScanned            int64
+	stats                  segment.Stats
 	hitCount, missingCount int
 	duration, timeLeft     time.Duration
 }
@@ -48,7 +51,7 @@ type roundResult struct {
 // grow sets the budget of the next round.
 func (b *roundBudget) grow(last roundResult) {
 	passedRows := b.countPassedRows(last.covered)
-	base := float64(max(b.rowCount, uint64(last.rowsScanned), passedRows))
+	base := float64(max(b.rowCount, uint64(last.stats.RowsScanned+rowsPerSkippedBlock*last.stats.BlocksSkipped), passedRows))
 	growth := estimateGrowth(last.hitCount, last.missingCount)
 	if b.isEstimate { // The estimate was too low, as it is where parts of late rows hold mostly rows of other times.
 		growth = max(growth, roundGrowth)
