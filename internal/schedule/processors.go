@@ -39,6 +39,12 @@ type processors struct {
 	wasMarked atomic.Bool // since the last sample
 }
 
+// isSaturated belongs to the process, as GOMAXPROCS does.
+var isSaturated atomic.Bool
+
+// IsSaturated reports whether scans or builds have saturated the cores of this process, and are still running.
+func IsSaturated() bool { return isSaturated.Load() }
+
 // AdjustProcessors fits GOMAXPROCS to the load on coreCount cores, until ctx ends. After markBusy returns, it exceeds
 // coreCount for at least 100 ms.
 func AdjustProcessors(ctx context.Context, coreCount int) (markBusy func()) {
@@ -101,4 +107,5 @@ func (p *processors) setCount(count int) {
 	defer p.mutex.Unlock()
 	p.setGoMaxProcs(count) // It stops the world, but only if the count changes.
 	p.count.Store(int64(count))
+	isSaturated.Store(count > p.getBusyCount())
 }

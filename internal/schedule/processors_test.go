@@ -21,6 +21,9 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 			if synctest.Wait(); count.Load() != expected {
 				t.Fatalf("%s: %d processors, expected %d", cause, count.Load(), expected)
 			}
+			if IsSaturated() != (expected == 9) {
+				t.Fatalf("%s: IsSaturated is %t with %d processors", cause, IsSaturated(), expected)
+			}
 		}
 		expectCount("start", 0, 5)
 		expectCount("no load", busySampleInterval, 1)
