@@ -160,7 +160,33 @@ it saves on a quiet shard. It leaves acknowledged rows on two disks for longer, 
 **Shared frontier rounds** were not built. Only one coordinator's queries can share a round, and at 22 queries/s per node and
 5 ms per round, about one in ten overlaps another. It would also wait for the next round.
 
-## Ten times the rows
+## Fewer messages and syncs
+
+At 280 requests/s into one shard of 16 nodes, a request took 26 context switches, 8.2 socket writes and 2.7 syncs. A sync sleeps up to three
+times, for the data, the inode and the flush, and wakes the monitor thread twice. Only batches that share them can reduce these counts.
+
+"Fleet" is that cluster, with `--cores 1 --groups 1` at 60,000 rows/s for 8 s. "Closed loop" is 3 nodes with 8 requests of 100 rows in
+flight, for 7 s. Neither includes builds. Two clusters ran at the same time on four cores each of a shared VM, and swapped cores
+between runs. Cells are µs of CPU per row, with and without the change.
+
+| Change | Load | With / without | Outcome |
+| --- | --- | --- | --- |
+| **A busy shard's batch waits up to 4 ms for the next** | Fleet | 14.4 / 15.2, 13.1 / 14.3, 14.9 / 15.5, 12.2 / 13.3 | Kept: 1.8 syncs, 6.7 writes and 22 switches. The median latency rose by 1.5 ms; the p99 was 18 to 21 ms against 17 to 32. |
+| The same for every shard | Closed loop | 9.4 / 8.6 | A wait misses the syncs of other shards. |
+| **Only for a shard with most of its node's runs** | Closed loop | 9.6 / 9.6, 12.6 / 12.5, 9.6 / 9.6, 15.3 / 15.4 | |
+| **Three yields before a busy log's sync; frames of appends coalesce from 2 calls on** | Closed loop | 13.2 / 14.0, 13.8 / 14.5, 10.0 / 10.7, 13.1 / 13.5 | Kept: 4.5 writes instead of 5.5, and 6% more requests. One yield gained 3.6%. |
+| One Go processor, and one yield | Closed loop | 11.7 / 11.4 | 22% fewer requests. |
+| Timer slack of 5 ms for the monitor thread alone | Fleet; closed loop | 16.4 / 17.3; 10.1 / 10.1, 9.3 / 9.7 | Not kept: it needs a privilege, and a slow sync blocks the only processor for longer. |
+| Purge the stopped hedge timer, which still wakes an idle writer | Fleet | 14.6 / 14.4, as means of four | One switch fewer, and no gain shown. |
+| Read buffers of 64 KiB | Closed loop | 10.9 / 11.1, as means of four | Not worth 48 KiB per connection. |
+| `GOGC=400` | Closed loop | 10.0 / 10.0, as means of four | |
+| Zero fill of 0, 64 KiB or 2 MiB | Closed loop | 10.0 / 8.7; 8.5 / 8.1; 8.3 / 8.2, as means of two | 256 KiB stays. |
+| Profile-guided optimization | Closed loop | 7.6 / 7.8, 8.2 / 8.3 | No gain in `scripts/compare.sh` either: 90.4k against 91.0k rows per CPU-second. |
+
+Twice the peer at 100 rows needs 20% less CPU, and these changes give under 5% there. Builds, verification and the storing of parts are
+30% of that run, and no function in them has over 2%.
+
+
 
 With requests of 1,000 rows, `scripts/compare.sh` gave 143k rows per CPU-second at 10 million rows and 102k at 100 million, one
 run each under `perf`. The difference is real: relative to OTLP decoding, whose cost per row is fixed, the total rose by half.

@@ -129,3 +129,33 @@ The first plan ranked builds above all queries. With a build delay of 10 ms and 
 beside a build waited 10 ms or more for each 1 ms slice (see `read-path.md`). Builds now rank after short queries and
 before long scans. No promise depends on the order, as long as builds keep up: they get every second slice of an
 overloaded pool, and new queries are still the only work that is refused.
+
+## The tail is garbage collection
+
+The flooded p99 was again 1.9 to 2.7 times the quiet one. A separate client timed 80 appends/s beside the flood, on one-core nodes,
+and each was matched with the nodes' `gctrace`. The 4 to 8% that overlap a collection on some node have a p90 of 14 to 24 ms. The p99
+of all others is 7.6 to 9.8 ms, which would meet the target. So the collector, which was not the cause before, is now the main one.
+
+A collection needs about 30 ms of CPU for 19 MB of pointers, every 2 to 4 s, and lasts for 50 to 150 ms. Its workers never yield, and
+the kernel's tick is 4 ms. An execution trace shows every other processor held meanwhile by a thread that waits for the core, in a
+`sched_yield` or a large socket write, with readers of connections runnable for 10 to 27 ms. With three processors, mark assists also blocked for 18 ms.
+
+The load generator has the same problem: it collects for over 100 ms, with 23 MB of the slow readers' stacks. `scripts/isolation.sh` therefore
+has a second generator, which only appends. That doubles the append load, so its figures are not comparable with the earlier ones.
+
+Each cell is the flooded p99 in ms, with and without the change, of two clusters that ran at the same time for 36 s.
+
+| Change | With / without | Outcome |
+| --- | --- | --- |
+| **Six spare processors** | 10.3 / 13.4, 13.1 / 22.7; on a busy host, 62 / 69 | Kept, from 75% of the cores on. |
+| **Socket writes of at most 65,000 B**, with six spare | 17.9 / 19.0, 14.8 / 23.6, 17.9 / 18.1, 15.7 / 18.0 | Kept, on the same condition. The kernel had `preempt=none`. |
+| The same with two spare, on a dedicated VM | 62 / 76, 13.5 / 10.6, 11.2 / 11.1 | No gain. |
+| Both, on that VM | 29 / 76, 11.0 / 10.6, 8.4 / 11.1 | |
+| Fourteen spare instead of six | 23.2 / 12.9 | More workers of the collector. |
+| Pool tasks wait up to 10 ms while an append is in flight | 15.8 / 12.0, 16.9 / 16.8, 13.1 / 13.9 | It gains 10%, but only outside collections. |
+| One new query at a time yields for the overload check | 19.1 / 16.6, 20.8 / 13.1 | Worse. Those samples probably reduce admissions during a collection. |
+| None yields, if the pool has a recent sample | 16.6 / 13.9, 18.0 / 12.4 | Worse. |
+| The pool pauses during a collection, which both sides force at 80% of the headroom | 17.8 / 21.6, 19.8 / 20.8, 13.0 / 19.9 | Both are worse than 11 ms without forcing, in adjacent runs. |
+
+What remains is to collect less often. Half of the bytes allocated in the flood are the lists of keys and hits of pages, in
+`readPage`, `segment.Scan`, `readList` and the fetches.

@@ -68,3 +68,8 @@ assume 64 MiB would let three stalled clients block all others, and so would a r
 therefore reads gRPC's transport stream itself, through methods outside its stable API, and shares the HTTP code: buffers count
 against a budget as they grow, and one request at a time may exceed it, which prevents a deadlock. The stream window is a static
 64 KiB, since a dynamic one lets each waiting call buffer 16 MiB. A larger message needs one more round trip, and one per MiB.
+
+A buffer is up to eight times what its client has sent, so clients that stalled after 16 MiB in all still filled the budget for
+2 minutes. A request is now interrupted if it has sent under 16 KiB in a second while another waits for memory. A higher minimum rate
+would let many honest clients on one slow link abort each other for ever. A gRPC read shows no progress until it is complete, so its size
+follows the client's rate.
