@@ -24,6 +24,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 
 - [Part format and journal index](part-format.md)
 - [Packed columns](packed-columns.md)
+- [Cold blocks](cold-blocks.md)
 - [Building and verifying Segments](build-path.md)
 - [Backup and restore](backup.md)
 

@@ -3,7 +3,7 @@
 The problem: a page of sparse rows and a lookup paid for whole blocks. Every column was Huffman-coded, and the numbers of
 templates referred to earlier ones, so one row cost 1.1 ms (logs) or 2.2 ms (reference mix), three quarters of it in templates.
 Against VictoriaLogs, a substring count and a trace lookup had a gain of 1.0, and an export 1.3. Size had slack: 27.9 B per
-row, against a limit of 35. `docs/formats/part.md` has the result.
+row, against a limit of 35. `docs/formats/part.md` has the result, and [cold blocks](cold-blocks.md) the later work.
 
 Figures are from a shared AMD EPYC VM on which one binary varies by up to 2×. Unless a line says otherwise, it is the best of a
 few hundred pages in each of two simultaneous runs on one core, over 200,000 generated rows. A page is scan, fetch and JSON.

@@ -23,7 +23,7 @@ var words = []string{
 	"charged", "garbage", "matched", "statement", "deprecated", "upstream", "signed", "completed", "consumer", "interface",
 }
 
-// No substring holds a whole word, so a token index cannot answer it.
+// No substring holds a whole word, so an index of words cannot answer it.
 var substrings = []string{"ksum mismat", "as declin", "OMKill", "ique constr", "etrying cal", "bage collec", "ndled excep", "eartbea"}
 
 // No regular expression has a literal prefix.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tovana/tollway/internal/row"
@@ -8,8 +9,10 @@ import (
 )
 
 const (
-	// minStepBlockCount blocks fill a dense page, and take longer than the wake-up of a thread.
+	// minStepBlockCount blocks fill a dense page, and take longer than the wake-up of a thread. So does one block with
+	// minStepMatchCount matches.
 	minStepBlockCount = 2
+	minStepMatchCount = 32
 	// maxParallelBlockCount is the number of blocks beyond which a scan is long, and keeps to one core.
 	maxParallelBlockCount = 256
 )
@@ -35,11 +38,15 @@ type blockQueue struct {
 func (q *blockQueue) claimStep() *scanStep {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	neededCount := q.finishedCount + 1 + int(float64(q.finishedCount)*estimateGrowth(q.matchCount, q.limit-q.matchCount))
+	neededCount := q.finishedCount + 1 + int(float64(q.finishedCount)*estimateGrowth(q.matchCount, q.limit-q.matchCount)/budgetMargin)
 	if q.claimedCount >= min(neededCount, maxParallelBlockCount) {
 		return nil
 	}
-	blockCount := max(minStepBlockCount, (min(neededCount, len(q.bounds))-q.claimedCount)/(q.workerCount+2))
+	minBlockCount := minStepBlockCount
+	if q.matchCount > minStepMatchCount*q.finishedCount {
+		minBlockCount = 1
+	}
+	blockCount := max(minBlockCount, (min(neededCount, len(q.bounds))-q.claimedCount)/(q.workerCount+2))
 	return q.addStep(min(blockCount, maxParallelBlockCount-q.claimedCount))
 }
 
@@ -56,16 +63,21 @@ func (q *blockQueue) addStep(blockCount int) *scanStep {
 	}
 	step.earlier = segment.Density{RowCount: q.rowCount, MatchCount: int64(q.matchCount)}
 	step.expectedCount = min(step.limit, int(budgetMargin*float64(q.matchCount*blockCount))/max(1, q.finishedCount))
+	step.minCount = step.expectedCount / 2
 	q.steps, q.rest = append(q.steps, step), skipRange(q.rest, step.keys, q.descending)
 	q.isClosed = q.rest.IsEmpty()
 	return step
 }
 
-// finishStep records the result of step, and reports whether the scan needs more steps.
+// finishStep records the result of step, sets its earlierCount, and reports whether the scan needs more steps.
 func (q *blockQueue) finishStep(step *scanStep) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.finishedCount, q.matchCount = q.finishedCount+step.blockCount, q.matchCount+len(step.result.Matches)
+	for _, earlier := range q.steps[:slices.Index(q.steps, step)] {
+		step.earlierCount += earlier.minCount
+	}
+	step.minCount = len(step.result.Matches)
 	q.rowCount += step.result.RowsScanned
 	q.isClosed = q.isClosed || q.matchCount >= q.limit || step.err != nil || !step.result.Remaining.IsEmpty()
 	return !q.isClosed

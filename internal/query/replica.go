@@ -53,7 +53,9 @@ type session struct {
 	handles  []*store.Handle
 	failures sourceFailures
 	// isParallel lets the session use idle cores.
-	isParallel    bool
+	isParallel bool
+	// isPrompt is set if the request is the whole work of a page, so that the wake-ups of threads are much of its latency.
+	isPrompt      bool
 	renderedBytes atomic.Int64
 }
 
@@ -151,6 +153,7 @@ func (s *session) runWorkers(ctx context.Context, own *worker, helperCount, step
 	var helpers sync.WaitGroup
 	for index := range workers {
 		helpers.Go(func() {
+			s.prepareThread()
 			if task, err := s.store.Pool.Start(slotCtx, s.class); err == nil {
 				defer task.Finish()
 				if workers[index] = s.newHelper(ctx, own, task); workers[index] != nil {
@@ -160,6 +163,7 @@ func (s *session) runWorkers(ctx context.Context, own *worker, helperCount, step
 		})
 	}
 	runtime.Gosched() // Another thread would take the last helper only after the timer slack.
+	s.prepareThread()
 	work(own)
 	cancel()
 	_ = own.task.Block(func() error { helpers.Wait(); return nil }) // A helper may need this slot to finish.
@@ -167,6 +171,12 @@ func (s *session) runWorkers(ctx context.Context, own *worker, helperCount, step
 		if helper != nil {
 			own.buffers = append(own.buffers, helper.buffers...)
 		}
+	}
+}
+
+func (s *session) prepareThread() {
+	if s.isPrompt {
+		schedule.ShortenTimerSlack()
 	}
 }
 

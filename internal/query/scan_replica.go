@@ -33,6 +33,8 @@ func (r *replica) handleScan(ctx context.Context, request *scanRequest) (*scanRe
 	}
 	defer s.close()
 	s.isParallel = request.Options.IsParallel
+	// A node that serves a journal has intake, which a short timer slack makes more expensive.
+	s.isPrompt = request.RowCount > 0 && !slices.ContainsFunc(s.names, func(name sourceName) bool { return name.Info == nil })
 	scan := &scanJob{session: s, scanRequest: request, own: s.openAll(ctx), expression: expression, deadline: deadline}
 	run := scan.runByRange
 	if segment.IsLookup(expression) {
@@ -60,20 +62,20 @@ type scanJob struct {
 	own        *worker
 	expression *filter.Expression
 	deadline   time.Time
-	// renderedCount counts the matches that steps have offered to render.
-	renderedCount atomic.Int64
 }
 
 // scanStep is the scan of a range in every stride-th source from first on.
 type scanStep struct {
 	keys                 row.Range
 	first, stride, limit int
-	// A blockQueue sets these. expectedCount estimates the matches.
-	blockCount, expectedCount int
-	earlier                   segment.Density
+	// A blockQueue sets these. expectedCount is a high estimate of the matches, and minCount a low one.
+	blockCount, expectedCount, minCount int
+	earlier                             segment.Density
 
 	result segment.ScanResult
 	err    error
+	// earlierCount estimates the matches of other steps that precede those of result.
+	earlierCount int
 	// rows holds the JSON of the leading matches.
 	rows [][]byte
 }
@@ -82,9 +84,12 @@ type scanStep struct {
 func (j *scanJob) runBySource(ctx context.Context) []*scanStep {
 	helperCount := j.countIdleCores()
 	steps := make([]*scanStep, max(1, min(2*helperCount+1, len(j.names)/minStepSourceCount))) // Two for each core even out their loads.
+	var matchCount atomic.Int64
 	j.runSteps(ctx, j.own, helperCount, len(steps), func(w *worker, index int) bool {
 		steps[index] = &scanStep{keys: j.Selection.Range, first: index, stride: len(steps), limit: j.Limit}
 		if j.runStep(ctx, w, steps[index]); len(steps) > 1 {
+			count := int64(len(steps[index].result.Matches))
+			steps[index].earlierCount = int(matchCount.Add(count) - count)
 			j.renderStep(ctx, w, steps[index])
 		}
 		return true

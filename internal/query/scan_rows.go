@@ -10,8 +10,7 @@ import (
 // renderStep sets step.rows while the step's blocks are in the processor's cache, if the response probably has them.
 func (j *scanJob) renderStep(ctx context.Context, w *worker, step *scanStep) {
 	matches := step.result.Matches
-	earlierCount := int(j.renderedCount.Add(int64(len(matches)))) - len(matches)
-	if count := min(len(matches), j.RowCount-earlierCount); count > 0 && j.MinMatchCount == 0 {
+	if count := min(len(matches), j.RowCount-step.earlierCount); count > 0 && j.MinMatchCount == 0 {
 		step.rows = make([][]byte, count)
 		j.renderMatches(ctx, w, 0, matches, step.rows)
 	}

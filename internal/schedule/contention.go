@@ -38,6 +38,7 @@ func (p *Pool) yieldCore() time.Duration {
 }
 
 func (p *Pool) pauseLongScans(duration time.Duration) {
+	restoreTimerSlack()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pauseCount++

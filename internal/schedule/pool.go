@@ -142,6 +142,9 @@ func (t *Task) Yield() {
 	if excess := t.yieldedTime - sliceRuntime/2; excess > 0 && t.isLongScan() {
 		t.pool.pauseLongScans(min(pauseFactor*excess, maxPause))
 	}
+	if t.class == Build {
+		restoreTimerSlack()
+	}
 	t.enqueue()
 	t.pool.grantSlots(1)
 	runtime.Gosched()

@@ -2,7 +2,7 @@ package workload
 
 import "time"
 
-// floodFilters are substrings with no whole word and regular expressions with no literal, so every body must be read.
+// floodFilters are substrings with no whole word and regular expressions with no literal. The latter read every body.
 var floodFilters = []Filter{
 	{Text: `body:"ksum mismat"`, Marker: MarkerChecksum},
 	{Text: `body:"OMKill"`, Marker: MarkerEviction},

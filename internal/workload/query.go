@@ -59,7 +59,7 @@ var indexedFilters = []Filter{
 	{Text: "segfault", Marker: MarkerSegfault},
 }
 
-// scanFilters contain no whole word, so a token index cannot answer them.
+// scanFilters contain no whole word, so only grams can rule out a block.
 var scanFilters = []Filter{
 	{Text: `"ksum mismat"`, Marker: MarkerChecksum},
 	{Text: `body:"OMKill"`, Marker: MarkerEviction},
