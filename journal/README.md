@@ -46,6 +46,7 @@ One entry per design decision. Its figures are those of its time; [docs/](../doc
 - [Overload on machines that run many nodes](overload.md)
 - [One group at its full rate](hot-group.md)
 - [Reaching 900 nodes](scale.md)
+- [Placement in a large cluster](part-placement.md)
 
 ## Interfaces
 

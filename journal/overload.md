@@ -38,6 +38,31 @@ which changed nothing measurable by itself. It is kept because it costs five lin
 A fresh VM needed 5 CPU-seconds to touch 1 GB for the first time. A step from zero to a load near capacity therefore stalled whole
 machines for seconds, which is the last row. A saturated cluster can still fail appends after their 10 s timeout.
 
+## A collapse that sustained itself
+
+On 900 nodes and 256 cores, 3 million rows a second alone left 46% of the servers' cores idle, with an append p99 of 57 ms. But 0.65 of the rows and queries
+made 7% of the appends fail in two runs, and the failures went on while most queries were refused. Each VM then received 49 MB/s, against about 27 for those rows alone.
+My first guess, dials by nodes that coordinate their own queries, was wrong: the second run forwarded all of them. The code had five amplifiers.
+
+| Amplifier | Change |
+| --- | --- |
+| A build asked a second and a third replica for any chunk that took 50 ms. | One hedge per second and node. |
+| Each query that hedged a frontier made a lagging follower fetch the same records. | One such repair at a time. |
+| Each slow call sent its own probes. | Calls share a probe, and need none after a recent answer. |
+| All slow primaries of a group sent their load to its one hedge shard. | Writers differ in their second choice. |
+| A node throttled only by its own median commit and its own machine. | The leader sums slow commits, and sets a share for all nodes. |
+
+With all five, and faster scans of journals, the next run failed 3,063 appends in its first 20 s, after a step from a quarter of the rows and no queries on fresh VMs, and then recovered. The five
+runs after it, each after a step from half of the rows, failed none of 4.9 million. Their gains were not separated.
+
+| Pauses of scans on a contended machine | Append p99, ms | First page p99 | Refused |
+| --- | --- | --- | --- |
+| **After 2 ms** | 115 | 1,042 | 5% |
+| Never; other VMs, one with 44% steal time | 140 | 1,588 | 29% |
+| After 20 ms | A generator stalled for seconds, so the run shows nothing. | | |
+| After 2 ms, and after 20 ms with fewer yields, at 0.4 of the load; range of the intervals after the first | 33 to 42; 37 to 43 | 158 to 250; 145 to 258 | 4 pages; none |
+
 ## Not solved
 
-The throttle needs both slow commits and a saturated machine, so it acts only after append p99 has passed 50 ms.
+- The throttles act only after append p99 has passed 50 ms.
+- One very slow machine can make the leader throttle the queries of all groups, until its shards have moved.
