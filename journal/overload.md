@@ -53,7 +53,7 @@ My first guess, dials by nodes that coordinate their own queries, was wrong: the
 | A node throttled only by its own median commit and its own machine. | The leader sums slow commits, and sets a share for all nodes. |
 
 With all five, and faster scans of journals, the next run failed 3,063 appends in its first 20 s, after a step from a quarter of the rows and no queries on fresh VMs, and then recovered. The five
-runs after it, each after a step from half of the rows, failed none of 4.9 million. Their gains were not separated.
+later runs at that load, each after a step from half of the rows, failed none of 4.9 million. Their gains were not separated.
 
 | Pauses of scans on a contended machine | Append p99, ms | First page p99 | Refused |
 | --- | --- | --- | --- |

@@ -32,6 +32,7 @@ In the second run above, machines were 24 to 73% busy. Some VMs were slower, and
 | --- | --- |
 | Multiply costs by a function of the utilization | Not built. The measurement lags by seconds, so a whole window would move to the idlest machines and back. |
 | **Add the smoothed difference between measured and predicted load** | At about the same mean, machines were 34 to 60% and 31 to 67% busy in two later runs. |
+| The same without a lower bound | In an overload at the full load, single machines received 118 MB/s or sent 156 MB/s, against a median of about 40. Idle cores behind a full link probably attracted more shards, so a correction now subtracts at most a fifth of the mean load. |
 | Remove all of a group's shards from the loads, then place them | With followers that cost more than sequencers, replicas swapped roles: 36 moves in 50 rotations of a model. Roles are now replaced one at a time. |
 
 At the full load on 120 VMs, first pages had a p99 of 314 to 618 ms in each 10 s until 150 s, and 6 to 12 s from 220 s on. Nearly all waiting was for parts, on three

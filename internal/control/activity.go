@@ -12,8 +12,10 @@ import (
 
 const (
 	activityInterval = time.Second
-	// rateSmoothing is the weight of one sample in a group's row rate. A burst counts in full at once.
+	// rateSmoothing is the weight of one sample in a group's row rate. A burst counts in full at once. A drop by as
+	// much has the weight dropSmoothing, so that a group keeps its shards through a pause of its clients.
 	rateSmoothing = 0.4
+	dropSmoothing = 0.05
 )
 
 // activity describes the intake of one group, as sampled from heartbeats and the frontiers of its active journal.
@@ -70,7 +72,11 @@ func (a *activity) addSample(active *catalog.Journal, hasRows bool, rowRate floa
 	if a.window != active.Window || a.firstRowTime == 0 {
 		a.window, a.firstRowTime = active.Window, active.OpenTime
 	}
-	if a.rowRate += rateSmoothing * (rowRate - a.rowRate); rowRate > burstFactor*a.rowRate {
+	weight := rateSmoothing
+	if burstFactor*rowRate < a.rowRate {
+		weight = dropSmoothing
+	}
+	if a.rowRate += weight * (rowRate - a.rowRate); rowRate > burstFactor*a.rowRate {
 		a.rowRate = rowRate
 	}
 	if a.hasRows = hasRows; !hasRows {

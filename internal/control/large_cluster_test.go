@@ -134,7 +134,8 @@ func TestQueriesAreThrottledWhileCommitsAreSlowOnASaturatedMachine(t *testing.T)
 		}{
 			{"busy with fast commits", 1, 0.95, time.Minute, 0, 0},
 			{"slow disks", 50, 0.5, time.Minute, 0, 0},
-			{"brief overload", 5, 0.95, sheddingInterval, 0.1, 0.2},
+			{"brief overload", 3, 0.95, sheddingInterval, 0.1, 0.2},
+			{"severe overload", 50, 0.95, sheddingInterval, 0.55, 0.6},
 			{"long overload", 5, 0.95, 10 * time.Second, 0.95, 1},
 			{"recovering", 0, 0.95, 10 * time.Second, 0.4, 0.6},
 			{"recovered", 0, 0.95, 10 * time.Second, 0, 0},

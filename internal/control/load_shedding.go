@@ -16,8 +16,10 @@ const (
 	// Fewer queries would not help a cluster whose disks are always slow.
 	maxSlowCommitShare = 0.02
 	busyUtilization    = 0.8
-	admissionDecrease  = 0.85
-	admissionIncrease  = 0.025
+	// The admitted share falls by decreasePerSlowShare times the share of slow commits, up to maxAdmissionDecrease.
+	decreasePerSlowShare = 4
+	maxAdmissionDecrease = 0.5
+	admissionIncrease    = 0.025
 	// SaturatedUtilization is the CPU utilization above which a machine has no idle core.
 	SaturatedUtilization = 0.9
 	// Reads avoid a saturated machine for diversionTime. If over maxDivertedShare of the nodes are saturated, that would
@@ -60,8 +62,8 @@ func (s *scheduler) updateShedding() {
 	if float64(len(next.SaturatedNodes)) > maxDivertedShare*float64(len(s.generation.Nodes)) {
 		next.SaturatedNodes = nil
 	}
-	if isBusy && float64(commits.Slow) > maxSlowCommitShare*float64(commits.Total) {
-		s.throttledShare = 1 - (1-s.throttledShare)*admissionDecrease
+	if slowShare := float64(commits.Slow) / float64(max(1, commits.Total)); isBusy && slowShare > maxSlowCommitShare {
+		s.throttledShare += (1 - s.throttledShare) * min(maxAdmissionDecrease, decreasePerSlowShare*slowShare)
 	} else {
 		s.throttledShare = max(0, s.throttledShare-admissionIncrease)
 	}

@@ -16,6 +16,8 @@ const (
 	correctionSmoothing = 0.1
 	// minCorrectedUtilization is the utilization below which, on every machine, corrections decay to zero.
 	minCorrectedUtilization = 0.3
+	// maxCredit bounds a negative correction, as a share of the mean load. Cores also idle behind a saturated link or disk.
+	maxCredit = 0.2
 )
 
 // machineLoad describes the up nodes that share the host of their peer address.
@@ -42,6 +44,7 @@ func (s *scheduler) updateCorrections() {
 		excess := 0.0
 		if isBusy {
 			excess = machine.utilization*total.predicted/total.utilization - machine.predicted/float64(len(machine.nodes))
+			excess = max(excess, -maxCredit*total.predicted/float64(len(s.generation.Nodes)))
 		}
 		for _, id := range machine.nodes {
 			s.corrections[id] += correctionSmoothing * (excess - s.corrections[id])
