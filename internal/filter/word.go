@@ -22,7 +22,11 @@ type wordMatcher struct {
 	hasUnicodeVariant bool
 }
 
+// asciiVariantReplacer makes a term ASCII if it can match ASCII text.
+var asciiVariantReplacer = strings.NewReplacer("\u212A", "k", "\u017F", "s")
+
 func newWordSearch(operand string) *search {
+	operand = asciiVariantReplacer.Replace(operand)
 	term := []byte(operand)
 	first, _ := utf8.DecodeRune(term)
 	last, _ := utf8.DecodeLastRune(term)
