@@ -106,7 +106,7 @@ func readMessage(ctx context.Context, budget *httpbody.Budget) (body []byte, rel
 			return nil, nil, status.Errorf(codes.Internal, "compressed flag %d is invalid with grpc-encoding %q", header[0], compression)
 		}
 	}
-	message := io.MultiReader(io.LimitReader(&streamReader{stream, maxReadSize}, size), endReader{stream})
+	message := io.MultiReader(io.LimitReader(&streamReader{stream: stream, readSize: httpbody.UnbudgetedSize}, size), endReader{stream})
 	body, release, err = budget.Read(httpbody.WithInterrupt(ctx, interrupt), message, size, compression)
 	if err != nil && failure.GetCode(err) == failure.InvalidRequest {
 		return nil, nil, status.Error(codes.Internal, err.Error()) // gRPC specifies this code for corrupt compression and extra messages.
@@ -131,18 +131,29 @@ type streamReader struct {
 	stream transportStream
 	// readSize follows the client's rate. A read shows no progress until it ends, so a long one would look like a stall.
 	readSize int
+	// lastReadEnd starts the interval of a rate sample, since the client also sends between reads.
+	lastReadEnd time.Time
 }
 
 func (r *streamReader) Read(buffer []byte) (int, error) {
-	startTime := time.Now()
 	data, err := r.stream.Read(min(len(buffer), r.readSize))
 	defer data.Free()
-	sizePerTimeout := float64(data.Len()) * float64(httpbody.StallTimeout) / float64(time.Since(startTime)+1)
-	r.readSize = int(min(max(sizePerTimeout/2, httpbody.UnbudgetedSize), maxReadSize))
+	r.updateReadSize(data.Len())
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return data.CopyTo(buffer), err
+}
+
+// updateReadSize takes the size of a finished read. The first read, and a short one, can consist of bytes that were
+// buffered before the interval, so they do not raise readSize.
+func (r *streamReader) updateReadSize(size int) {
+	limit := maxReadSize
+	if r.lastReadEnd.IsZero() || size < r.readSize {
+		limit = r.readSize
+	}
+	sizePerTimeout := float64(size) * float64(httpbody.StallTimeout) / float64(max(time.Since(r.lastReadEnd), 1))
+	r.readSize, r.lastReadEnd = int(min(max(sizePerTimeout/2, httpbody.UnbudgetedSize), float64(limit))), time.Now()
 }
 
 type rawResponse []byte
