@@ -48,7 +48,8 @@ func (d *stallDetector) Read(buffer []byte) (int, error) {
 		return d.stream.Read(buffer)
 	}
 	b, startTime, hasReturned := d.memory.budget, time.Now(), false
-	timer := time.AfterFunc(StallTimeout-d.waitTime, func() {
+	// Concurrent timers that are already due crash the race detector under synctest; see https://go.dev/issue/78156.
+	timer := time.AfterFunc(max(time.Nanosecond, StallTimeout-d.waitTime), func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		if !hasReturned {
