@@ -66,6 +66,14 @@ Two clusters with 10 million rows took turns on the same four cores. A cell is t
 The last took 42.7 and 43.4 µs of CPU per row of the reference mix on five nodes, against 41.1 and 42.4. It is therefore limited to scans of
 parts alone that return their rows too. Of a newest page of 3.3 ms, 0.7 pass before the scan, 0.3 in it, 0.95 in rendering, and 1.2 after it.
 
+All changes together, in six runs each of `scripts/compare.sh --repetitions 4 --pages 30 --lines newest,next,trace`, four at a time on a dedicated VM:
+
+| | `2e2c499`, ms | Gain over the peer | `4b0c344`, ms | Gain | Target |
+| --- | --- | --- | --- | --- | --- |
+| Newest | 2.8–3.5 | 14–19 | 2.3–2.9 | 18–25 | 20, **missed in three runs** |
+| With a word | 6.8–9.5 | 11–17 | 4.2–6.6 | 14–24 | 20, **missed in two** |
+| Trace ID | 2.7–3.4 | 1.6–2.0 | 2.0–2.6 | 1.98–2.7 | 2, **missed in one** |
+
 ## Failures and what remains
 
 - **We expected S2 to save a third**, from decoding one column repeatedly: 23 against 92 µs. The processor had learned its branches. Over
@@ -74,5 +82,6 @@ parts alone that return their rows too. Of a newest page of 3.3 ms, 0.7 pass bef
   one-row fetch, which usually gets its header from the scan anyway. Not built.
 - **A block costs a node two to three times as much as the benchmark**, probably because its cores have just woken. So a page with a word
   gained far less than its blocks did.
+- **An export lost 2 to 7%** of its rows per CPU-second in four alternating pairs. To keep the blocks that several pages read won nothing back. Removed.
 - Not built: blocks of their own for rows of high severity. Most rare words are in errors, so sparse pages would read about a thirtieth as many blocks.
   Every dense page would merge two sequences of blocks.
