@@ -72,7 +72,7 @@ func (n *node) serveData(ctx context.Context, self catalog.Replica, frontend *fr
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	evictIndexes := query.ServeReplica(files, n.getMemoryShare(journalIndexShare))
+	evictIndexes := query.ServeReplica(files, n.getMemoryShare(journalIndexShare), n.member)
 	background.Go(func() { evictIndexes(backgroundCtx) })
 	background.Go(func() { files.Run(backgroundCtx) })
 	background.Go(func() {

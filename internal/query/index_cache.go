@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tovana/tollway/internal/catalog"
+	"github.com/tovana/tollway/internal/control"
 	"github.com/tovana/tollway/internal/filter"
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/schedule"
@@ -30,6 +31,7 @@ const (
 // indexCache holds the in-memory indexes of the journal shards that queries read on this node.
 type indexCache struct {
 	store       *store.Store
+	member      *control.Member
 	rowCache    *segment.Cache
 	indexBudget int64
 	// demandStarted wakes the warming goroutine, which runs no timer while demands is empty.

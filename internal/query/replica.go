@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tovana/tollway/internal/control"
 	"github.com/tovana/tollway/internal/schedule"
 	"github.com/tovana/tollway/internal/segment"
 	"github.com/tovana/tollway/internal/store"
@@ -31,8 +32,9 @@ type replica struct {
 
 // ServeReplica registers the handlers of scans and fetches. The returned function warms and evicts journal
 // indexes, which it keeps within indexBudget bytes, until its context ends.
-func ServeReplica(files *store.Store, indexBudget int64) (run func(context.Context)) {
+func ServeReplica(files *store.Store, indexBudget int64, member *control.Member) (run func(context.Context)) {
 	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget)}
+	r.indexes.member = member
 	scanMethod.Handle(files.Endpoint, r.handleScan)
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
 	findMethod.Handle(files.Endpoint, r.handleFind)

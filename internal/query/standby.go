@@ -15,6 +15,8 @@ import (
 const (
 	standbyInterval = 500 * time.Millisecond
 	standbyTimeout  = 10 * time.Second
+	// Standbys pause while the leader throttles over maxStandbyThrottledShare of the new queries.
+	maxStandbyThrottledShare = 0.25
 )
 
 var standbyMethod = rpc.Method[standbyRequest, struct{}]{Name: "query.standby", Class: rpc.ClassQuery}
@@ -49,7 +51,7 @@ func (c *indexCache) handleStandby(ctx context.Context, request *standbyRequest)
 	hasBudget := c.hasBudgetLocked()
 	c.mutex.Unlock()
 	// Nothing waits for this work, so it is the first that a node drops.
-	if !hasBudget || c.store.Pool.IsMachineOverloaded() || c.store.Pool.IsCongested() {
+	if !hasBudget || c.store.Pool.IsMachineOverloaded() || c.store.Pool.IsCongested() || c.member.GetShedding().ThrottledShare > maxStandbyThrottledShare {
 		return nil, nil
 	}
 	err := c.warmIndex(ctx, request.Shard, request.Fields)
