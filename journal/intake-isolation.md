@@ -157,5 +157,15 @@ Each cell is the flooded p99 in ms, with and without the change, of two clusters
 | None yields, if the pool has a recent sample | 16.6 / 13.9, 18.0 / 12.4 | Worse. |
 | The pool pauses during a collection, which both sides force at 80% of the headroom | 17.8 / 21.6, 19.8 / 20.8, 13.0 / 19.9 | Both are worse than 11 ms without forcing, in adjacent runs. |
 
+The result of `scripts/isolation.sh --duration 40s --flood-start 14s` on a dedicated VM, old and new alternately, three times, with two
+one-core clusters and one two-core cluster side by side. The new version also has faster scans, so the gain is not all from these changes.
+
+| Cores per node | Generator | Old flooded p99, ms | New quiet p99 | New flooded p99 | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Only appends | 20 to 27; 68 and 69 in the first run | 6.9 to 13.1 | 12.2 to 16.6 | 1.2 to 2.0 |
+| 1 | With the flood | 29 to 33; 77 and 104 | 7.3 to 10.0 | 17.3 to 23.8 | 1.9 to **2.8** |
+| 2 | Only appends | 25.5, 10.8, 11.0 | 7.2 to 10.5 | 8.6 to 9.1 | 0.9 to 1.3 |
+| 2 | With the flood | 36.9, 11.2, 15.5 | 6.7 to 8.5 | 10.6 to 11.6 | 1.3 to 1.7 |
+
 What remains is to collect less often. Half of the bytes allocated in the flood are the lists of keys and hits of pages, in
 `readPage`, `segment.Scan`, `readList` and the fetches.

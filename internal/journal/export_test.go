@@ -43,3 +43,10 @@ func (s *Store) GetBufferedSize(shard row.ShardID) int {
 	defer r.mutex.Unlock()
 	return len(r.sequencer.buffer)
 }
+
+// PairBatchesOfOneWriter must not be used in parallel with other tests.
+func PairBatchesOfOneWriter() (restore func()) {
+	previous := minWriterCount
+	minWriterCount = 0
+	return func() { minWriterCount = previous }
+}

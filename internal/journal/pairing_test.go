@@ -2,6 +2,7 @@ package journal_test
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,12 +15,16 @@ import (
 	"github.com/tovana/tollway/internal/vfs/memfs"
 )
 
+// writerOffset is the offset of the node ID in a batch's header.
+const writerOffset = 3
+
 // appendAtIntervals sends count batches to each shard in an open loop, and returns the number that took any time.
-func (f *fixture) appendAtIntervals(count int, interval time.Duration, otherShards ...*catalog.Shard) int {
+func (f *fixture) appendAtIntervals(count, writerCount int, interval time.Duration, otherShards ...*catalog.Shard) int {
 	var appends sync.WaitGroup
 	var delayedCount atomic.Int64
 	for range count {
 		batch := newBatch(uint64(len(f.batches)), 200)
+		binary.LittleEndian.PutUint32(batch[writerOffset:], uint32(len(f.batches)%writerCount))
 		f.batches = append(f.batches, batch)
 		for _, shard := range append([]*catalog.Shard{f.shard}, otherShards...) {
 			appends.Go(func() {
@@ -40,9 +45,9 @@ func (f *fixture) appendAtIntervals(count int, interval time.Duration, otherShar
 
 func TestBusyShardPairsBatches(t *testing.T) {
 	runWithShard(t, func(f *fixture) {
-		f.appendAtIntervals(100, 3*time.Millisecond)
+		f.appendAtIntervals(100, 8, 3*time.Millisecond)
 		syncCount := f.countOperations(followerA, memfs.OpSync)
-		if f.appendAtIntervals(101, 3*time.Millisecond); syncCount.Load() != 51 {
+		if f.appendAtIntervals(101, 8, 3*time.Millisecond); syncCount.Load() != 51 {
 			f.Errorf("101 batches needed %d syncs, expected 51", syncCount.Load())
 		}
 		f.expectSeal(201, false)
@@ -50,11 +55,12 @@ func TestBusyShardPairsBatches(t *testing.T) {
 }
 
 func TestOtherBatchesDoNotWait(t *testing.T) {
+	defer journal.PairBatchesOfOneWriter()()
 	runWithShard(t, func(f *fixture) {
-		if count := f.appendAtIntervals(100, 2*journal.PairingTimeout); count > 0 {
+		if count := f.appendAtIntervals(100, 8, 2*journal.PairingTimeout); count > 0 {
 			f.Errorf("%d batches of a quiet shard waited, expected 0", count)
 		}
-		if count := f.appendAtIntervals(100, time.Millisecond, f.OpenJournal(0, allNodes)[0]); count > 0 {
+		if count := f.appendAtIntervals(100, 8, time.Millisecond, f.OpenJournal(0, allNodes)[0]); count > 0 {
 			f.Errorf("%d batches of shards that share a log waited, expected 0", count)
 		}
 		startTime := time.Now()
@@ -65,8 +71,9 @@ func TestOtherBatchesDoNotWait(t *testing.T) {
 }
 
 func TestWaitingBatchEndsWithItsShardOrCall(t *testing.T) {
+	defer journal.PairBatchesOfOneWriter()()
 	runWithShard(t, func(f *fixture) {
-		f.appendAtIntervals(100, time.Millisecond)
+		f.appendAtIntervals(100, 8, time.Millisecond)
 		result := make(chan error)
 		startAppend := func(ctx context.Context) {
 			batch := newBatch(uint64(len(f.batches)), 200)
@@ -85,4 +92,17 @@ func TestWaitingBatchEndsWithItsShardOrCall(t *testing.T) {
 		f.expectCode(<-result, failure.Fenced)
 		f.expectSeal(101, false)
 	})
+}
+
+func TestBatchesOfFewWritersDoNotWait(t *testing.T) {
+	runWithShard(t, func(f *fixture) {
+		if count := f.appendAtIntervals(200, 7, time.Millisecond); count > 0 {
+			f.Errorf("%d batches of 7 writers waited, expected 0", count)
+		}
+	})
+}
+
+func TestRandomCrashesWithPairs(t *testing.T) {
+	defer journal.PairBatchesOfOneWriter()()
+	TestRandomCrashes(t)
 }

@@ -118,7 +118,7 @@ func (s *sequencer) appendBatch(ctx context.Context, batch []byte, counts batchC
 
 // offerBatchLocked returns nil once batch has an offset. It may release the mutex meanwhile.
 func (s *sequencer) offerBatchLocked(ctx context.Context, batch offeredBatch, counts batchCounts) error {
-	shouldWait := s.pairing.recordArrival(s.local.store.log.lastShard.Load() != uint64(s.shard.ID))
+	shouldWait := s.pairing.recordArrival(batch.header.Node, s.local.store.log.lastShard.Load() != uint64(s.shard.ID))
 	if first := s.waiting; first != nil {
 		s.waiting = nil
 		s.paired.broadcast()
