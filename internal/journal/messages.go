@@ -68,9 +68,9 @@ func (m *tailsResponse) UnmarshalBinary(data []byte) error {
 	reader := row.Reader{Rest: data}
 	for len(reader.Rest) > 0 && !reader.Failed {
 		var prefix *catalog.Prefix
-		if readNumber(&reader, 1) == 1 {
+		if reader.ReadBounded(1) == 1 {
 			prefix = &catalog.Prefix{
-				Length: uint32(readNumber(&reader, math.MaxUint32)), DecodedSize: reader.ReadUvarint(),
+				Length: uint32(reader.ReadBounded(math.MaxUint32)), DecodedSize: reader.ReadUvarint(),
 				Summary: row.Summary{RowCount: reader.ReadUvarint(), Digest: reader.ReadUvarint(), MinTime: reader.ReadVarint(), MaxTime: reader.ReadVarint()},
 			}
 		}
@@ -91,18 +91,12 @@ func appendShard(dst []byte, shard *catalog.Shard) []byte {
 
 // readShard appends the shard's replicas to replicas.
 func readShard(reader *row.Reader, replicas []catalog.Replica) catalog.Shard {
-	id, group := row.ShardID(reader.ReadUvarint()), row.GroupID(readNumber(reader, math.MaxUint16))
-	for range readNumber(reader, math.MaxUint8) {
+	id, group := row.ShardID(reader.ReadUvarint()), row.GroupID(reader.ReadBounded(math.MaxUint16))
+	for range reader.ReadBounded(math.MaxUint8) {
 		replicas = append(replicas,
-			catalog.Replica{Node: row.NodeID(readNumber(reader, math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
+			catalog.Replica{Node: row.NodeID(reader.ReadBounded(math.MaxUint32)), Incarnation: catalog.Incarnation(reader.ReadUvarint())})
 	}
 	return catalog.Shard{ID: id, Group: group, Replicas: replicas}
-}
-
-func readNumber(reader *row.Reader, limit uint64) uint64 {
-	number := reader.ReadUvarint()
-	reader.Failed = reader.Failed || number > limit
-	return min(number, limit)
 }
 
 func checkReader(reader *row.Reader, messageSize int) error {
@@ -153,7 +147,7 @@ func (m *dataMessage) AppendBinary(dst []byte) ([]byte, error) {
 
 func (m *dataMessage) UnmarshalBinary(data []byte) error {
 	reader := row.Reader{Rest: data}
-	m.Shard, m.Offset = readShard(&reader, m.replicaStorage[:0]), uint32(readNumber(&reader, math.MaxUint32))
+	m.Shard, m.Offset = readShard(&reader, m.replicaStorage[:0]), uint32(reader.ReadBounded(math.MaxUint32))
 	count := copy(m.BatchCounts[:], reader.Rest)
 	m.Data, reader.Failed = reader.Rest[count:], reader.Failed || count < len(m.BatchCounts)
 	return checkReader(&reader, len(data))

@@ -206,14 +206,7 @@ func readList[T any](reader *row.Reader, readElement func(row.Key) T) []T {
 }
 
 // readCount reads the number of the elements that follow, of which each has at least one byte.
-func readCount(reader *row.Reader) int {
-	count := reader.ReadUvarint()
-	if count > uint64(len(reader.Rest)) {
-		reader.Failed = true
-		return 0
-	}
-	return int(count)
-}
+func readCount(reader *row.Reader) int { return reader.ReadCount(max(0, len(reader.Rest)-1)) }
 
 func appendRange(dst []byte, keys row.Range) []byte {
 	return appendKey(appendKey(dst, keys.Low, 0), keys.High, 0)

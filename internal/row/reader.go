@@ -32,3 +32,16 @@ func (r *Reader) ReadBytes() []byte {
 	r.Rest, r.Failed = rest, r.Failed || !ok
 	return data
 }
+
+// ReadBounded reads an unsigned varint, which is malformed if it exceeds limit.
+func (r *Reader) ReadBounded(limit uint64) uint64 {
+	number := r.ReadUvarint()
+	if number > limit {
+		r.Rest, r.Failed = nil, true
+		return 0
+	}
+	return number
+}
+
+// ReadCount is ReadBounded for a count or an index.
+func (r *Reader) ReadCount(limit int) int { return int(r.ReadBounded(uint64(limit))) }

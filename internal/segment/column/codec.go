@@ -64,14 +64,4 @@ func (d *Decoder) Release() {
 // IsComplete reports whether all input was read and was well formed.
 func (d *Decoder) IsComplete() bool { return !d.Failed && len(d.Rest) == 0 }
 
-// ReadCount reads an unsigned varint that is malformed if it exceeds limit.
-func (d *Decoder) ReadCount(limit int) int {
-	count := d.ReadUvarint()
-	if count > uint64(limit) {
-		d.fail()
-		return 0
-	}
-	return int(count)
-}
-
 func (d *Decoder) fail() { d.Reader = row.Reader{Failed: true} }
