@@ -25,6 +25,9 @@ func (t *timeFlag) UnmarshalText(text []byte) error {
 	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(string(text))), " ", "T", 1)
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04Z07:00", time.DateOnly} {
 		if parsed, err := time.Parse(layout, normalized); err == nil {
+			if parsed.IsZero() { // The client would omit it.
+				return fmt.Errorf("time %q is before the earliest time that a row can have", text)
+			}
 			*t = timeFlag(parsed)
 			return nil
 		}
