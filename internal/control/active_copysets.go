@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 )
 
@@ -21,6 +22,9 @@ type activeCopyset struct {
 
 // takeActiveCopyset returns the nodes of the group's next active copyset in round-robin order.
 func (p *buildPlanner) takeActiveCopyset(group row.GroupID) []row.NodeID {
+	if p.activeCopysets[group] == nil {
+		p.activeCopysets[group] = p.listLatestCopysets(group)
+	}
 	active := slices.DeleteFunc(p.activeCopysets[group], func(copyset activeCopyset) bool {
 		return !p.isFitCopyset(copyset.nodes) || time.Since(copyset.chosenAt) > activeCopysetIntervals*p.generation.Settings.SealInterval
 	})
@@ -37,6 +41,22 @@ func (p *buildPlanner) takeActiveCopyset(group row.GroupID) []row.NodeID {
 	}
 	p.activeCopysets[group] = append(active, next)
 	return next.nodes
+}
+
+// listLatestCopysets returns the copysets of the group's last Segment, the newest first, so that a new leader continues
+// with them. Their age is unknown. A random one lets them expire however often the leader changes.
+func (s *scheduler) listLatestCopysets(group row.GroupID) (latest []activeCopyset) {
+	segments, isListed := s.generation.Groups[group].Segments, map[catalog.CopysetID]bool{}
+	if len(segments) == 0 {
+		return nil
+	}
+	for _, part := range slices.Backward(segments[len(segments)-1].Parts) {
+		if !isListed[part.Copyset] {
+			age := rand.N(activeCopysetIntervals * s.generation.Settings.SealInterval)
+			isListed[part.Copyset], latest = true, append(latest, activeCopyset{s.generation.Copysets[part.Copyset].Nodes, time.Now().Add(-age)})
+		}
+	}
+	return latest
 }
 
 // isActiveCopyset reports whether a group currently writes to the copyset of these nodes.

@@ -83,6 +83,33 @@ func TestGroupKeepsOneCopysetPerPrimaryShard(t *testing.T) {
 	})
 }
 
+func TestNewLeaderContinuesWithTheLatestCopysets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster(t, 2*shardRowRate)
+		c.generation.Copysets = []*catalog.Copyset{{Nodes: []row.NodeID{10, 11, 12}}, {Nodes: []row.NodeID{20, 21, 22}}, {Nodes: []row.NodeID{30, 31, 32}}}
+		c.generation.Groups[0].Segments = []*catalog.Segment{{Parts: catalog.PartList{{}}}, {Parts: catalog.PartList{{Copyset: 1}, {Copyset: 2}, {Copyset: 1}}}}
+		if nodes, expected := c.takeCopysets(0), []row.NodeID{20, 21, 22, 30, 31, 32}; !slices.Equal(nodes, expected) {
+			t.Errorf("nodes are %v, expected %v", nodes, expected)
+		}
+	})
+}
+
+func TestShardsSpreadOverTheMachinesOfAFailureDomain(t *testing.T) {
+	c := newLargeCluster(t, 11*shardRowRate)
+	for _, node := range c.generation.Nodes {
+		machine := (node.ID - 1) / nodesPerMachine
+		node.FailureDomain, node.PeerAddress = fmt.Sprint("rack-", machine%3), fmt.Sprint("machine-", machine, ":", node.ID)
+	}
+	placements, _ := c.placeShards(c.getActivity(0).rowRate, nil, c.sumLoads())
+	replicaCounts := make([]int, machineCount)
+	for _, id := range slices.Concat(placements...) {
+		replicaCounts[(id-1)/nodesPerMachine]++
+	}
+	if slices.Min(replicaCounts) < 2 || slices.Max(replicaCounts) > 5 {
+		t.Errorf("machines have %v replicas, expected 2 to 5 each", replicaCounts)
+	}
+}
+
 func TestShardsLeaveSlowMachinesAndThenStay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newLargeCluster(t, 10*shardRowRate, 8*shardRowRate, 6*shardRowRate, 4*shardRowRate, 2*shardRowRate)

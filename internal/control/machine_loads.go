@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tovana/tollway/internal/catalog"
 	"github.com/tovana/tollway/internal/row"
 )
 
@@ -52,13 +53,18 @@ func (s *scheduler) updateCorrections() {
 	}
 }
 
+func getHost(node *catalog.Node) string {
+	host, _, _ := net.SplitHostPort(node.PeerAddress) // Peer addresses are validated when a node starts.
+	return host
+}
+
 func (s *scheduler) sumMachineLoads() map[string]*machineLoad {
 	loads, machines := s.sumLoads(), map[string]*machineLoad{}
 	for _, node := range s.generation.Nodes {
 		if !s.isHeard(node, suspicionTimeout) {
 			continue
 		}
-		host, _, _ := net.SplitHostPort(node.PeerAddress) // Peer addresses are validated when a node starts.
+		host := getHost(node)
 		if machines[host] == nil {
 			machines[host] = &machineLoad{utilization: float64(s.heartbeats.get(node).Health.CPUUtilization)}
 		}

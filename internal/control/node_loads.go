@@ -13,26 +13,27 @@ const (
 	queryLoadShare = 0.12
 )
 
-// nodeLoads sums the rows per second that active shards and copysets bring to each node and each failure domain.
+// nodeLoads sums the rows per second that active shards and copysets bring to each node and each machine.
 type nodeLoads struct {
-	nodes   map[row.NodeID]float64
-	domains map[row.NodeID]*domainLoad
+	nodes    map[row.NodeID]float64
+	machines map[row.NodeID]*sharedLoad
 	// reads counts only the shards of which a node is the first follower. A closed one still counts half.
 	reads       map[row.NodeID]float64
 	corrections map[row.NodeID]float64
 }
 
-type domainLoad struct{ total, nodeCount float64 }
+type sharedLoad struct{ total, nodeCount float64 }
 
 func newNodeLoads(generation *catalog.Generation, corrections map[row.NodeID]float64) *nodeLoads {
-	loads := &nodeLoads{map[row.NodeID]float64{}, make(map[row.NodeID]*domainLoad, len(generation.Nodes)), map[row.NodeID]float64{}, corrections}
-	byName := map[string]*domainLoad{}
+	loads := &nodeLoads{map[row.NodeID]float64{}, make(map[row.NodeID]*sharedLoad, len(generation.Nodes)), map[row.NodeID]float64{}, corrections}
+	byName := map[[2]string]*sharedLoad{}
 	for _, node := range generation.Nodes {
-		if byName[node.FailureDomain] == nil {
-			byName[node.FailureDomain] = new(domainLoad)
+		name := [2]string{node.FailureDomain, getHost(node)}
+		if byName[name] == nil {
+			byName[name] = new(sharedLoad)
 		}
-		loads.domains[node.ID] = byName[node.FailureDomain]
-		loads.domains[node.ID].nodeCount++
+		loads.machines[node.ID] = byName[name]
+		loads.machines[node.ID].nodeCount++
 	}
 	return loads
 }
@@ -54,9 +55,9 @@ func (s *scheduler) sumLoads() *nodeLoads {
 	return loads
 }
 
-// getCost returns the node's load plus the mean of its failure domain, whose nodes can share a machine or a link.
+// getCost returns the node's load plus the mean of the nodes that have its host and failure domain.
 func (l *nodeLoads) getCost(id row.NodeID) float64 {
-	return max(0, l.nodes[id]+l.domains[id].total/l.domains[id].nodeCount+l.corrections[id])
+	return max(0, l.nodes[id]+l.machines[id].total/l.machines[id].nodeCount+l.corrections[id])
 }
 
 // shardLoad is what a shard brings to each of its nodes, and to each of its followers besides.
@@ -83,6 +84,6 @@ func (l *nodeLoads) addFollowers(nodes []row.NodeID, load shardLoad, sign float6
 func (l *nodeLoads) addToNodes(nodes []row.NodeID, load float64) {
 	for _, id := range nodes {
 		l.nodes[id] += load
-		l.domains[id].total += load
+		l.machines[id].total += load
 	}
 }
