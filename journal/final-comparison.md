@@ -2,6 +2,38 @@
 
 [docs/performance.md](../docs/performance.md) has the commands and the current results.
 
+## Part format 2 and the work on large clusters
+
+Old is `2e2c499`. Each table names its new commit, because changes landed in between. Each is from a fresh 32-core VM, on which old and new
+alternated three times with the same layout of cores. No run was discarded or repeated, and no answer was wrong.
+
+### Efficiency at `a0981e0`
+
+| | Old | New | Old gain over the peer | New gain |
+| --- | --- | --- | --- | --- |
+| Thousand rows per CPU-second, requests of 1,000 | 149, 197, 249 | 224, 210, 230 | 2.52, 2.82, 3.06 | 3.06, 2.48, 2.93 |
+| The same in the export's run of 5 million rows | 143, 193, 225 | 210, 201, 215 | 2.60, 2.62, 2.77 | 3.05, 2.57, 2.69 |
+| The same, requests of 100 | 72, 99, 124 | 111, 107, 119 | **1.45, 1.81, 1.92** | **1.89, 1.59, 1.89** |
+| Bytes per row | 27.5, 27.4, 27.4 | 28.2, 28.3, 28.2 | 1.60 | 1.55 |
+| The same, requests of 100 | 30.5, 30.4, 30.3 | 31.3, 31.3, 31.3 | 1.46 to 1.47 | 1.42 |
+| Newest, ms | 3.7, 3.4, 2.7 | 3.4, 2.5, 2.6 | **17.5**, 22.5, 21.7 | 24.1, 20.9, 23.5 |
+| With a word, ms | 8.0, 7.7, 6.6 | 5.4, 5.0, 5.3 | **12.3, 15.0, 14.1** | 21.4, 21.5, **18.2** |
+| The slowest word, ms | 33, 36, 34 | 25, 30, 41 | | |
+| Next page, newest first, ms | 1.07, 1.29, 0.87 | 1.05, 0.95, 1.09 | 64, 62, 72 | 70, 59, 52 |
+| Next page, oldest first, ms | 1.29, 1.34, 0.83 | 0.96, 0.80, 0.85 | 26, 26, 32 | 29, 38, 28 |
+| Against a predicted window, newest first, ms | 1.55, 1.03, 0.86 | 1.36, 0.87, 0.84 | **13.6, 14.9, 16.4** | **11.9, 15.4, 13.5** |
+| The same, oldest first | 1.40, 1.31, 1.18 | 1.16, 0.87, 1.00 | **9.2, 8.1, 7.9** | **11.7, 12.2, 10.3** |
+| Trace ID, ms | 3.1, 3.3, 2.5 | 2.4, 2.1, 1.9 | 2.12, **1.70, 1.81** | 3.06, 3.03, 2.37 |
+| The same in 5 million rows, requests of 100 | 3.9, 3.8, 3.2 | 3.7, 2.3, 2.6 | **1.64, 1.68, 1.35** | **1.98**, 2.74, 2.59 |
+| Substring, CPU-seconds | 0.55, 0.58, 0.63 | 0.44, 0.41, 0.36 | 3.20, 2.79, 2.38 | 3.61, 3.90, 4.17 |
+| Regex, CPU-seconds | 1.89, 1.57, 1.32 | 0.49, 0.51, 0.44 | 13.3, 16.4, 16.9 | 47.6, 48.1, 52.1 |
+| The costliest regex, CPU-seconds | 4.4, 3.9, 3.1 | 3.6, 3.4, 2.9 | | |
+| Export, thousand rows per CPU-second | 840, 689, 822 | 724, 873, 853 | 2.95, 2.31, 2.52 | 2.40, 2.67, 2.80 |
+
+The VM's cores waited for the host's for 93, 16 and 0.2 s in the old runs, and 10, 0.4 and 0.4 s in the new ones. So the third pair and the
+gain over the peer are the fairer measures. By both, the word filter, the trace ID, the substring and the regex improved, and a row takes 3% more
+bytes. Intake did not improve: in the third pair it is 4 to 8% lower, which is within the spread of the runs.
+
 ## The speed work against the release
 
 Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency, `5747a76` for isolation and `4c3b18a` for the load per core,
