@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tovana/tollway/internal/row"
 	"github.com/tovana/tollway/internal/segment/pacing"
@@ -25,6 +26,8 @@ type templateTable struct {
 	// positions locates the fields of each entry in bits. It is empty if there is one template.
 	positions []uint32
 	bits      bitString
+	// isValidated is set once hasValidVariables has returned true.
+	isValidated atomic.Bool
 }
 
 type templateSummary struct{ firstSlot, firstBase, bitCount uint32 }
@@ -35,8 +38,9 @@ func (t *templateTable) getMemorySize() int {
 }
 
 // read reads what appendTemplated wrote. It reports whether that is well formed, but leaves the check of each variable to
-// Expand, which the verifier of a part calls.
+// the first search, and to Expand, which the verifier of a part calls.
 func (t *templateTable) read(d *Decoder, entryCount int) bool {
+	t.isValidated.Store(false)
 	if len(d.Rest) == 0 || d.Rest[0] != entriesTerminated || !t.column.readCodes(d, row.KindString, entryCount) || !t.column.readBytes(d) {
 		return false
 	}
@@ -118,14 +122,11 @@ func (t *templateTable) summarizeTemplates(d *Decoder) bool {
 	return true
 }
 
-// hasValidVariables reports whether every variable is a whole word with a valid format and descriptor.
+// hasValidVariables reports whether every variable is a whole word with a valid format.
 func (t *templateTable) hasValidVariables() bool {
-	validFormats, validModeCount := uint32(1<<formatDecimal|hexFormats), byte(modeIndirect)
+	validFormats := uint32(1<<formatDecimal | hexFormats)
 	if t.texts.EntryCount > 0 {
 		validFormats |= 1 << formatText
-	}
-	if t.repeatedCount > 0 {
-		validModeCount = modeCount
 	}
 	data := t.column.data
 	for start := 0; start < len(data); start += 64 {
@@ -135,6 +136,14 @@ func (t *templateTable) hasValidVariables() bool {
 				return false
 			}
 		}
+	}
+	return true
+}
+
+func (t *templateTable) hasValidDescriptors() bool {
+	validModeCount := byte(modeIndirect)
+	if t.repeatedCount > 0 {
+		validModeCount = modeCount
 	}
 	return !slices.ContainsFunc(t.descriptors, func(descriptor byte) bool { return descriptor >= validModeCount*modeStep })
 }
@@ -236,7 +245,7 @@ func (c *Column) Expand(pacer *pacing.Pacer) bool {
 		return true
 	}
 	t := c.templates
-	if !t.hasValidVariables() {
+	if !t.hasValidVariables() || !t.hasValidDescriptors() {
 		return false
 	}
 	c.startWords(t.column.data, t.texts.data)

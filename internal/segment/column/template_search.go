@@ -18,8 +18,15 @@ type templateCondition struct {
 	formats uint32
 }
 
-// findCandidates visits the entries whose template can yield every fragment of search.
+// findCandidates visits the entries whose template can yield every fragment of search, or all if a variable is invalid.
 func (t *templateTable) findCandidates(search Search, entryCount int, visit func(entryIndex uint32, isMatch bool)) {
+	if !t.isValidated.Load() && !t.hasValidVariables() {
+		for entryIndex := range uint32(entryCount) {
+			visit(entryIndex, false)
+		}
+		return
+	}
+	t.isValidated.Store(true)
 	var buffer [8]templateCondition
 	conditions := t.appendConditions(buffer[:0], search.Fragment)
 	for _, fragment := range search.OtherFragments {
