@@ -5,12 +5,15 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tovana/tollway/internal/history"
 	"github.com/tovana/tollway/internal/schedule"
@@ -146,9 +149,14 @@ func (r *runner) runLoad(ctx context.Context) {
 	}
 	rowRate, queryRate := r.options.getRates()
 	if r.options.ClosedLoop == 0 {
-		firstNumber := r.requestCount.Load()
+		firstNumber, pendingSlots := r.requestCount.Load(), semaphore.NewWeighted(cmp.Or(r.options.maxPendingAppends, defaultMaxPendingAppends))
 		operations.Go(func() {
 			dispatch(streamAppend, r.phaseStart, rowRate/r.generator.GetMeanRequestRows(), func(number uint64, scheduled time.Time) {
+				if !pendingSlots.TryAcquire(1) {
+					r.recordExchange(ClassAppend, scheduled, 0, exchange{isHealthy: true, err: errTooManyPending}, false)
+					return
+				}
+				defer pendingSlots.Release(1)
 				r.runAppend(ctx, ClassAppend, r.generator.GetRequest(firstNumber+uint32(number), scheduled), scheduled)
 			})
 		})
@@ -176,6 +184,11 @@ func (r *runner) runLoad(ctx context.Context) {
 	}
 	sleepUntil(ctx, end)
 }
+
+// defaultMaxPendingAppends bounds the memory of a generator that falls behind its schedule.
+const defaultMaxPendingAppends = 20_000
+
+var errTooManyPending = errors.New("not sent, because this worker has its limit of pending appends")
 
 // preparationTime is how long before its scheduled time an operation starts, so that generating its
 // request is not part of its latency.

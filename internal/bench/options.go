@@ -97,6 +97,9 @@ type Options struct {
 	IsHealthy func(address string) bool `kong:"-"`
 	// BeforePhase, unless nil, is called before each phase, which waits for it to return.
 	BeforePhase func(Phase) `kong:"-"`
+
+	// maxPendingAppends, unless 0, replaces defaultMaxPendingAppends.
+	maxPendingAppends int64
 }
 
 // NewOptions returns the default options for a cluster at addresses. It takes no credentials from the environment.
