@@ -34,6 +34,26 @@ The VM's cores waited for the host's for 93, 16 and 0.2 s in the old runs, and 1
 gain over the peer are the fairer measures. By both, the word filter, the trace ID, the substring and the regex improved, and a row takes 3% more
 bytes. Intake did not improve: in the third pair it is 4 to 8% lower, which is within the spread of the runs.
 
+### Latency on 30 nodes at `cd6cb9e`
+
+| p99 in ms, unless stated | Reference: old | New | New, unique filters | Incident: old | New |
+| --- | --- | --- | --- | --- | --- |
+| Append | 14.2, 9.7, 9.1 | 9.1, 9.1, 13.0 | 9.2, 9.1, 9.8 | 14.0, 11.6, 11.7 | 13.8, 25.3, 33.9 |
+| Its worst 10 s | 16, 11, 11 | 12, 11, 17 | 16, 13, 17 | 19, 14, 16 | 18, **87**, 44 |
+| Its median | 3.4, 3.2, 3.0 | 3.1, 3.0, 3.7 | 3.1, 3.1, 3.3 | 3.7, 3.6, 3.5 | 4.6, 4.4, 7.7 |
+| First page | 59, 38, 35 | 28, 34, 40 | 29, 35, 32 | 54, 43, 36 | 40, 42, 77 |
+| Its median | 13.7, 10.1, 9.6 | 8.6, 8.6, 9.6 | 8.4, 8.4, 8.7 | 13.6, 12.1, 11.7 | 10.4, 10.0, 15.0 |
+| Continuation | **33**, 17, 19 | 17, 16, 22 | 17, 15, 18 | 28, 18, 19 | 17, 18, 38 |
+| Its worst 10 s | **39**, 21, **42** | 20, **28**, **30** | **36**, 16, 19 | 36, 20, 30 | 18, 22, 49 |
+| Lookup, 1 h | 44, 49, 80 | 58, 61, 54 | 81, 78, 54 | 65, 52, 54 | 58, 69, 68 |
+| Progress of a scan | 137, 132, 74 | 100, 116, 146 | 122, 117, 122 | 141, 176, 294 | 265, 237, 252 |
+| Slowest first page | 100, 68, 56 | 54, 61, 82 | 76, 61, 75 | 164, 104, 97 | 139, 112, 192 |
+| CPU per row, µs | 35, 27, 26 | 26, 26, 28 | 26, 25, 27 | 33, 30, 28 | 26, 28, 34 |
+
+The third new run waited 254 s for the host's cores, and every other run under 2 s. Even without it, the incident's appends are slower: their
+median rose by 0.9 ms, and the second run missed 50 ms in the interval from 30 s, 20 s after the kill. No change was measured by itself here,
+so the cause is open.
+
 ## The speed work against the release
 
 Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency, `5747a76` for isolation and `4c3b18a` for the load per core,
