@@ -36,6 +36,17 @@ The same VMs and load, with `--zstd`, for 60 to 90 s. The latency targets are st
 Two of the options below were built after all. The second follower had got [an index](machine-loss.md) for another reason, and takes over only
 from a congested first one. With VMs of 4 cores and an early form of the cache, 89% were refused.
 
+## Third attempt
+
+| Change | Append p99 | First page p50, p99 | Continuation p50, p99 | First pages refused |
+| --- | --- | --- | --- | --- |
+| [Journals indexed by zones](busy-shard.md), fewer rounds, readers spread by their queries; the first 40 s were slow | 60 | 66, 452 | 42, 290 | 1 of 52,358 |
+| Skipped blocks count in a round's budget, paired batches, rates that outlast a pause; other VMs | 39 | 58, 157 | 41, 115 | 0 |
+| The same with filters that never repeat | 48 | 69, 369 | 45, 202 | 0.08% |
+
+The followers no longer set the limit. In the first run, a dense scan of a shard took 0.1 ms at the median and 2.6 ms at p99, but a round of calls to the 16 shards took 19 ms at the median,
+and a round of frontiers 21 ms. The rest is the tunnel.
+
 ## Considered in the first attempt
 
 | Option | Why not |

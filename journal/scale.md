@@ -59,7 +59,7 @@ Clients used the 835 nodes that no fault hit. Five of 517 counts exceeded their 
 lost parts were copied again between 30 and 70 s after the machine was destroyed.
 
 From 30 to 900 nodes it took 14,900 to 15,700 rows per CPU-second. At 900 and `--scale 0.3` for 120 s, p99 was 91 ms for an append, 777 for a first
-page and 396 for a continuation. Today's append p99 there is worse, 168 ms, in one run with 507 ms in its worst 10 s. The cause is unknown.
+page and 396 for a continuation. The second attempt's append p99 there was worse, 168 ms, in one run with 507 ms in its worst 10 s. The cause is unknown.
 
 ## The full load, second attempt
 
@@ -81,10 +81,29 @@ which caused failovers and more dials. The run with 54 coordinators tested that 
 
 A coordinator per group was rejected unbuilt: the skew of groups would be the skew of coordinators, and lookups need all groups anyway.
 
+Its longest run, of 800 s on 680 cores with three faults, had p99 latencies of 169 ms for an append, 5,771 for a first page and 1,648 for a continuation, at 71 µs per row. It refused 22% of
+first pages and 62% of lookups, and the build backlog rose from 16 to 28. From 30 to 900 nodes, it took 21,100, 21,400, 19,600 and 17,700 rows per CPU-second, and a first page's p99 was 83, 106, 187 and 382 ms.
+
+## Third attempt
+
+[part-placement.md](part-placement.md) and [overload.md](overload.md#a-collapse-that-sustained-itself) have the changes. In [docs/scale.md](../docs/scale.md), the runs on 640 cores are of `38ebf0c`, the one without queries
+is of an early form of `07f907e`, and the others are of `21b6cac`. The curve ran with `--zstd`, which costs about a tenth of the CPU time, and on other VMs than the one above.
+
+| The full load on 256 cores; each row adds to those above | Failed appends | First pages refused |
+| --- | --- | --- |
+| Few copysets, measured loads, the leader's throttle; timeout of 10 s | 1.8%, for 70 s | 90% |
+| A bounded correction, a firmer throttle, rates that outlast a pause | 0.6%, from 20 to 80 s | 96% |
+| No standby indexes while throttled, paired batches; timeout of 30 s | 0.14%, for 20 s | 78% |
+
+The first and the last run each lost one of ten generators, which lightened the load. With 96% of the queries refused, a row still took 34 µs against 20 without queries: a few queries make both followers
+index every journal, and their heaps grew by 2.5 GB/s in all, on VMs where a first touch of memory is slow.
+
+An `EOF` on an append recurred. The node closed unused connections after 10 s, while Go clients pool them for longer. After that timeout rose to 100 s, the run on 640 cores failed none of 8.7 million appends.
+
 ## Open
 
-- 256 cores are out of reach on these VMs. The full load takes Tollway 160 to 210 cores, and their tunnels an estimated 90 more.
-- A few slow VMs set the latency of whole groups. Placement does not react to a slow reader.
-- Latency and CPU per row rise with the history in range: 53 µs in the first minute, and 77 in the thirteenth. Some sparse first pages took minutes.
-- A lookup needs the frontier and a scan of every active shard.
-- The five failed appends of the long run ended in `EOF` or a reset. A race with the server's timeout for unused connections is likely, and not confirmed.
+- 256 cores are out of reach on these VMs: the nodes and the generator take about 185 cores, and the tunnels 160. A real network was not available.
+- So are the latency targets. A continuation needs two rounds of calls and its response, which is over 25 ms at the median.
+- Latency rises with the history in range. A sparse page reads up to 1,000 cold blocks at one reader per copyset. Blocks of their own for rare severities would cut that an estimated 30 times, and were not built.
+- A lookup needs the frontier and a scan of every active shard, and tests the copysets before the shards instead of beside them.
+- A step to a load beyond the cluster's capacity still fails appends for some seconds.
