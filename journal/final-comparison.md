@@ -54,6 +54,23 @@ The third new run waited 254 s for the host's cores, and every other run under 2
 median rose by 0.9 ms, and the second run missed 50 ms in the interval from 30 s, 20 s after the kill. No change was measured by itself here,
 so the cause is open.
 
+### Load per core at `57e741b`
+
+| Rows/s per core | Append p99, ms: old | New | First page: old | New | Continuation: old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | **185**, **135**, 9.9 | 18.6, **25.5**, 10.5 | **912**, 53, 33 | 63, 29, 40 | **1,209**, 18, 19 | 23, 16, 18 |
+| 22,500 | **447**, **131**, 10.9 | 19.6, **26.9**, 11.4 | **1,277**, 60, 44 | 93, 48, 35 | **1,973**, 21, 24.8 | **41**, 21, 21 |
+| 33,750 | **12,156**, **146**, 13.2 | **30.7**, **32.3**, 12.8 | **6,540**, **141**, 90 | **253**, 86, 99 | **12,286, 44, 34** | **88, 29, 28** |
+| 45,000 | **13,102**, **148**, 18.8 | **49.8, 38.2, 21.5** | **30,026, 754, 371** | **800, 169, 216** | **8,796, 217, 77** | **490, 52, 60** |
+
+Only the third pair is undisturbed. In it, both commits reach 22,500 rows/s per core, and the new one uses 2 to 5% less CPU per row.
+The first pair waited 216 s (old) and 52 s (new) for the host's cores. In the second pair, append p99 hardly depends on the load, which
+suggests stalls of the disk that the four clusters shared; the disk was not monitored. Only the new commit ran the two higher loads.
+
+Throughput falls once a cluster lacks CPU. In the first old run, 44% and 50% of the appends at the two highest loads failed, and an acknowledged
+row cost 51 and 45 µs instead of 18 and 17. The new commit did the same in two profiling runs on a VM with a load average above 60: at
+`--scale` 0.075 and 0.09, 50% and 48% of the appends failed. The errors were not examined.
+
 ## The speed work against the release
 
 Old is `f46fc21`. New is `31fb36f` for efficiency, `7a17619` for latency, `5747a76` for isolation and `4c3b18a` for the load per core,
