@@ -122,3 +122,50 @@ Two checks had become weaker and are restored: the largest compressed bodies aga
 
 Still open: clients that stall after sending about 16 MiB in all can fill the body budget until their timeout, and a journal
 index keeps the key of every filter that scanned it, outside its memory budget, until the index is dropped.
+
+## The check of journal zones, part format 2 and placement
+
+The commits after `2e2c499`. Runs shared 6 or 18 cores and a disk, and had all further checks unless noted. All 13 passed, with no
+violation or gap in 2,282 faults and 263 million rows.
+
+| Commit | Seed | Setup | Faults | Million rows | Notes |
+| --- | --- | --- | --- | --- | --- |
+| `a3b6395`, patched | 201 | 5 nodes, 2 groups | 170 | 10.6 | |
+| `38ebf0c` | 202 | 70 nodes | 122 | 7.3 | |
+| `21b6cac` | 203 | 3 nodes, catalog pages | 311 | 13.9 | |
+| `21b6cac` | 204 | 5 nodes, 2 groups, 40 queries/s | 310 | 36.8 | |
+| `21b6cac` | 205 | 70 nodes, every kind but `rolling_replacement` | 243 | 16.6 | |
+| `df07025` | 206 | 12 nodes, one group at 55,000 rows/s; snapshots and Loki | 266 | 71.9 | |
+| `df07025` | 207 | 5 nodes, retention 45 s | 301 | 12.0 | |
+| `df07025` | 208, 209 | `single`, 5 and 70 nodes, one run at a time | 41, 35 | 11.8, 7.9 | No failure on a healthy node; append p99 8 to 22 ms |
+| `df07025`, patched | 210 | As 201 | 188 | 12.3 | |
+| `5f9398f` | 211 | `quorum`, 180 s | 1 | 34.4 | No failed append; p99 up to 83 ms beside runs 212 and 213, and 369 ms just after the loss |
+| `5f9398f` | 212 | 3 nodes, one group at 70,000 rows/s; backup | 111 | 9.0 | |
+| `5f9398f` | 213 | 70 nodes, 4 groups, catalog pages | 183 | 18.8 | |
+
+The patched builds paired every batch, had sections of 2 runs and small definition sets, and cleared recycled blocks.
+`TestNative` passed 150 new seeds with that patch, and 1,600 at `df07025`.
+
+**Other rows.** A separate oracle sent Unicode, invalid UTF-8, control bytes, and huge, late and tied rows. It compared pages, held cursors, counts,
+tails and Loki answers with its own evaluation of random filters. Its first four runs **failed** by the first bug below, and two of them also by a race in
+its own bucket check. After both fixes, ten runs passed with 31,851 queries and 10.9 million rows. They included `--memory-mib 128`, `-race`, 70 nodes, and
+144 kills and pauses. 1,208 filters on arrays, maps, bytes, floats and repeated keys gave the same answers as at `2e2c499`.
+
+**Separate machines.** Nine 2-core VMs ran three clusters of `5f9398f` for 205 s: the benchmark with all further checks, one group with 550 small
+requests a second, and the oracle. They had 4 partitions, a pause and 6 power losses, 3 of them of all nine. The 19.8 million checked rows had no violation or
+gap, and `admin verify` was clean. The load kept going to the faulty nodes, so 13% of appends failed.
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A word with U+212A or U+017F did not match ASCII text, although they fold to K and S. `2e2c499` has this too. | The oracle | The term has the ASCII letters instead. |
+| A gRPC client with a steady 100 or 200 KiB/s was interrupted as stalled, after a burst or a wait for memory. | Review, then a test | A rate sample starts at the end of the previous read. A first or short read does not raise the read size. |
+| A search of a malformed template column omitted entries, since decoding no longer checks variables. `Verify` rejects such a part before publication. | `FuzzTemplates` | The first search of a decoded column checks them. That is 10% of `Scan` in the text searches of `BenchmarkColdBlock`, and is not in the figures of `cold-blocks.md`. |
+
+**Upgrade from `2e2c499`.** Rows and cursors stayed whole through a restart of all nodes and the compactions after it. Its backup, restored into 70 new
+nodes, gave an identical export. Both versions speak peer protocol 2, so a mixed cluster connects. Old nodes refuse parts of format 2, so builds and
+compactions that need one fail and are retried; at most 3 sealed journals were seen waiting. In rolling restarts of 5 and 3 nodes, the first before the fix above, only
+requests to the restarting node failed, and `admin verify` was clean. No fault was injected into a mixed cluster.
+
+No fault test became weaker. `TestStalledClientsAreDisconnected` still holds the node to its constants, but a silent HTTP client now keeps a
+connection for 100 s instead of 10 s. `TestShardOrder` still requires one exact order. Both items that were open above are closed: stalled bodies are interrupted,
+and the results of predicates count towards the memory of their index.
