@@ -69,7 +69,24 @@ suggests stalls of the disk that the four clusters shared; the disk was not moni
 
 Throughput falls once a cluster lacks CPU. In the first old run, 44% and 50% of the appends at the two highest loads failed, and an acknowledged
 row cost 51 and 45 µs instead of 18 and 17. The new commit did the same in two profiling runs on a VM with a load average above 60: at
-`--scale` 0.075 and 0.09, 50% and 48% of the appends failed. The errors were not examined.
+`--scale` 0.075 and 0.09, 50% and 48% of the appends failed. The errors that it listed were appends not sent, because 1,000 were in flight to the node.
+
+### Isolation at `c5ffbd0`
+
+Both commits ran under the new script and generators, with twice the append load of the earlier tables.
+
+| | One core: old | New | Two cores: old | New |
+| --- | --- | --- | --- | --- |
+| First generator: quiet append p99, ms | 42.2, 9.0, 7.2 | 10.5, 8.2, 7.2 | 27.1, 8.2, 7.8 | 7.2, 7.1, 6.7 |
+| Flooded | **52.9, 27.1, 15.6** | **24.3, 20.7, 15.8** | 28.5, 15.1, 11.6 | **25.7**, 9.9, 8.8 |
+| Second generator: quiet | 23.3, 8.7, 6.1 | 9.5, 7.8, 7.1 | 20.7, 9.2, 7.6 | 11.3, 6.7, 7.9 |
+| Flooded | **53.4, 20.5, 12.4** | **24.1, 16.3**, 10.8 | 25.7, 14.1, 10.0 | 18.3, 8.0, 7.7 |
+| Scans refused, % | 82, 56, 57 | 56, 41, 32 | 67, 53, 50 | 24, 18, 16 |
+| First pages refused during the flood, % | 76, 32, 50 | 46, 38, 34 | 62, 56, 38 | 19, 12, 13 |
+
+The old runs waited 53, 30 and 0.1 s for the host's cores, and the new ones 115, 0.2 and 0.1 s. In the third pair, flooded appends are as fast or
+faster. Two of the five flood filters can now skip blocks, so the same flood is less work for the new commit, and these runs do not show
+better isolation from equal work.
 
 ## The speed work against the release
 
