@@ -61,6 +61,8 @@ func TestQueryBoxSuggestsAndLocatesErrors(t *testing.T) {
 	b.pressKeys(kb.Tab)
 	b.waitForTexts("#suggestions li", `"card payments" `, "shipping ")
 	b.pressKeys(kb.ArrowDown + kb.Enter + kb.Enter)
+	// Both keys can submit the form, and each search resets the input. Only the last adds its snapshot to the URL.
+	waitForValue(b, `location.hash.includes("payments") && location.hash.includes("snapshot=")`, true)
 	b.waitForTexts(rowBodies, "declined")
 
 	// The server counts code points, and JavaScript counts two units for this emoji.
