@@ -5,7 +5,7 @@
 ## Part format 2 and the work on large clusters
 
 Old is `2e2c499`. Each table names its new commit, because changes landed in between. Each is from a fresh 32-core VM, on which old and new
-alternated three times with the same layout of cores. No run was discarded or repeated, and no answer was wrong.
+alternated three times with the same layout of cores, except in the last table. No run was discarded or repeated, and no answer was wrong.
 
 ### Efficiency at `a0981e0`
 
@@ -69,7 +69,8 @@ suggests stalls of the disk that the four clusters shared; the disk was not moni
 
 Throughput falls once a cluster lacks CPU. In the first old run, 44% and 50% of the appends at the two highest loads failed, and an acknowledged
 row cost 51 and 45 µs instead of 18 and 17. The new commit did the same in two profiling runs on a VM with a load average above 60: at
-`--scale` 0.075 and 0.09, 50% and 48% of the appends failed. The errors that it listed were appends not sent, because 1,000 were in flight to the node.
+`--scale` 0.075 and 0.09, 50% and 48% of the appends failed. The errors listed in those two were appends not sent, because 1,000
+were in flight to the node.
 
 ### Isolation at `c5ffbd0`
 
@@ -87,6 +88,18 @@ Both commits ran under the new script and generators, with twice the append load
 The old runs waited 53, 30 and 0.1 s for the host's cores, and the new ones 115, 0.2 and 0.1 s. In the third pair, flooded appends are as fast or
 faster. Two of the five flood filters can now skip blocks, so the same flood is less work for the new commit, and these runs do not show
 better isolation from equal work.
+
+### Intake by interface at `f55a6ae`
+
+These runs alternated with those of `baseline`, and `2e2c499` was not run. The earlier figures are from a VM that also ran other tests, so
+the differences cannot be attributed to the code. The first run with 1,000 rows was slower on every interface, for an unknown reason.
+
+| CPU per row, µs | 10 rows per request: earlier | New | 1,000 rows: earlier | New |
+| --- | --- | --- | --- | --- |
+| OTLP protobuf | 76 to 99 | 67, 69, 74 | 7.5 to 9.0 | 10.4, 6.8, 7.4 |
+| OTLP gRPC | 82 to 145 | 70, 73, 79 | 8.1 to 9.5 | 11.8, 8.3, 8.9 |
+| OTLP JSON | 94 to 171 | 82, 82, 90 | 20 to 24 | 22, 18, 21 |
+| JSON Lines | 85 to 132 | 76, 77, 85 | 14.5 to 15.4 | 16.4, 12.6, 14.2 |
 
 ## The speed work against the release
 
