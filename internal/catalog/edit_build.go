@@ -49,9 +49,7 @@ func (e *StartBuild) applyTo(g *Generation) error {
 
 // allocateCopyset returns the copyset with these nodes, and adds it if there is none.
 func (g *Generation) allocateCopyset(nodes []row.NodeID) CopysetID {
-	index := slices.IndexFunc(g.Copysets, func(copyset *Copyset) bool {
-		return len(copyset.Nodes) == len(nodes) && !slices.ContainsFunc(nodes, func(node row.NodeID) bool { return !slices.Contains(copyset.Nodes, node) })
-	})
+	index := slices.IndexFunc(g.Copysets, func(copyset *Copyset) bool { return copyset.HasMembers(nodes) })
 	if index < 0 {
 		index = len(g.Copysets)
 		g.Copysets = appendCopy(g.Copysets, &Copyset{Nodes: slices.Sorted(slices.Values(nodes)), ChangedAt: g.Number})

@@ -59,12 +59,10 @@ func (s *scheduler) listLatestCopysets(group row.GroupID) (latest []activeCopyse
 	return latest
 }
 
-// isActiveCopyset reports whether a group currently writes to the copyset of these nodes.
-func (s *scheduler) isActiveCopyset(nodes []row.NodeID) bool {
+// isActiveCopyset reports whether a group currently writes to copyset.
+func (s *scheduler) isActiveCopyset(copyset *catalog.Copyset) bool {
 	for _, active := range s.activeCopysets {
-		if slices.ContainsFunc(active, func(copyset activeCopyset) bool {
-			return !slices.ContainsFunc(nodes, func(id row.NodeID) bool { return !slices.Contains(copyset.nodes, id) })
-		}) {
+		if slices.ContainsFunc(active, func(candidate activeCopyset) bool { return copyset.HasMembers(candidate.nodes) }) {
 			return true
 		}
 	}

@@ -66,7 +66,7 @@ func TestGroupKeepsOneCopysetPerPrimaryShard(t *testing.T) {
 		}
 		lifetime := activeCopysetIntervals * c.generation.Settings.SealInterval
 		time.Sleep(lifetime)
-		if later := c.takeCopysets(0); !slices.Equal(later, busy) || !c.isActiveCopyset(quiet) {
+		if later := c.takeCopysets(0); !slices.Equal(later, busy) || !c.isActiveCopyset(&catalog.Copyset{Nodes: quiet}) {
 			t.Errorf("nodes are %v within their lifetime, expected %v", later, busy)
 		}
 		c.generation.GetNode(busy[0]).State = catalog.NodeSuspected

@@ -88,7 +88,7 @@ func (s *scheduler) planMove(source, target nodeUsage, isBusy map[catalog.Copyse
 		nodes := s.generation.Copysets[id].Nodes
 		position := slices.Index(nodes, source.id)
 		hasDomain := slices.ContainsFunc(nodes, func(node row.NodeID) bool { return s.generation.GetNode(node).FailureDomain == domain })
-		if position >= 0 && !slices.Contains(nodes, target.id) && (isSameDomain || !hasDomain) && s.areHealthy(nodes) && !s.isActiveCopyset(nodes) {
+		if position >= 0 && !slices.Contains(nodes, target.id) && (isSameDomain || !hasDomain) && s.areHealthy(nodes) && !s.isActiveCopyset(s.generation.Copysets[id]) {
 			change, largestSize = &catalog.ChangeCopyset{ID: id, Nodes: slices.Clone(nodes)}, size
 			change.Nodes[position] = target.id
 		}
