@@ -58,10 +58,10 @@ type groupDemand struct {
 	fields    map[filter.Field]time.Time
 }
 
-func newIndexCache(files *store.Store, budget int64) *indexCache {
+func newIndexCache(files *store.Store, budget int64, member *control.Member) *indexCache {
 	rowBudget := int64(float64(budget) * rowCacheShare)
 	return &indexCache{
-		store: files, rowCache: segment.NewCache(rowBudget), indexBudget: budget - rowBudget, demandStarted: make(chan struct{}, 1),
+		store: files, member: member, rowCache: segment.NewCache(rowBudget), indexBudget: budget - rowBudget, demandStarted: make(chan struct{}, 1),
 		entries: map[row.ShardID]indexEntry{}, demands: map[row.GroupID]*groupDemand{},
 	}
 }

@@ -18,7 +18,7 @@ func TestRetiredShardKeepsBodiesUntilTimeout(t *testing.T) {
 	for _, batch = range request.EncodeBatches() {
 		break
 	}
-	cache := newIndexCache(nil, 1<<20)
+	cache := newIndexCache(nil, 1<<20, nil)
 	index := cache.getIndex(1)
 	if err := index.Warm(1, func(_, _ uint32, visit func(uint32, []byte) error) error { return visit(0, batch) }, nil, nil); err != nil {
 		t.Fatal(err)

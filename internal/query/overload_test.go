@@ -56,7 +56,7 @@ func TestOverloadAdmitsFewerNewQueries(t *testing.T) {
 func TestCongestedReplicaRefusesOnlyRefusableScans(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := &store.Store{Config: store.Config{Pool: schedule.NewPool(1)}}
-		server := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, 1<<20)}
+		server := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, 1<<20, nil)}
 		running, err := files.Pool.Start(t.Context(), schedule.Build)
 		if err != nil {
 			t.Fatal(err)

@@ -33,8 +33,7 @@ type replica struct {
 // ServeReplica registers the handlers of scans and fetches. The returned function warms and evicts journal
 // indexes, which it keeps within indexBudget bytes, until its context ends.
 func ServeReplica(files *store.Store, indexBudget int64, member *control.Member) (run func(context.Context)) {
-	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget)}
-	r.indexes.member = member
+	r := &replica{store: files, filters: newFilterCache(), indexes: newIndexCache(files, indexBudget, member)}
 	scanMethod.Handle(files.Endpoint, r.handleScan)
 	fetchMethod.Handle(files.Endpoint, r.handleFetch)
 	findMethod.Handle(files.Endpoint, r.handleFind)
