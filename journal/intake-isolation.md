@@ -169,3 +169,8 @@ one-core clusters and one two-core cluster side by side. The new version also ha
 
 What remains is to collect less often. Half of the bytes allocated in the flood are the lists of keys and hits of pages, in
 `readPage`, `segment.Scan`, `readList` and the fetches.
+
+## A crash of the race detector
+
+The test for stalled uploads crashed ThreadSanitizer in three of four runs. The crash matches Go issue 78156. The likely trigger was many timers that were already due when they were armed under
+`synctest`. With a delay of at least 1 ns, the unchanged test passed eight times in eight.

@@ -52,6 +52,9 @@ My first guess, dials by nodes that coordinate their own queries, was wrong: the
 | All slow primaries of a group sent their load to its one hedge shard. | Writers differ in their second choice. |
 | A node throttled only by its own median commit and its own machine. | The leader sums slow commits, and sets a share for all nodes. |
 
+My first fix for the builds was a hedge delay of 2 s. `TestOneFailedNodeDelaysNeitherFrontierNorSeal` failed, because a paused replica then delayed every read. The test stayed as it was, and the
+budget replaced the delay.
+
 With all five, and faster scans of journals, the next run failed 3,063 appends in its first 20 s, after a step from a quarter of the rows and no queries on fresh VMs, and then recovered. The five
 later runs at that load, each after a step from half of the rows, failed none of 4.9 million. Their gains were not separated.
 
